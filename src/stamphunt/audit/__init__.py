@@ -1,0 +1,1 @@
+"""Replica scanners, hash trees and the auditor."""

@@ -1,0 +1,1 @@
+"""Launcher, machine agent and coordinator."""

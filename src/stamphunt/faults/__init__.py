@@ -1,0 +1,1 @@
+"""Fault schedule, timeline and executors."""

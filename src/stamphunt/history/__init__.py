@@ -1,0 +1,1 @@
+"""The judge, the block index and the findings ledger."""

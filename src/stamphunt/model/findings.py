@@ -1,0 +1,105 @@
+"""Findings, as they appear in `findings.jsonl`."""
+
+from enum import StrEnum
+from typing import Literal
+
+from msgspec import Struct
+
+from stamphunt.model.timeline import FaultEvent
+
+
+class FindingKind(StrEnum):
+    LOST_WRITE = "lost_write"
+    STALE_READ = "stale_read"
+    REVERTED_WRITE = "reverted_write"
+    TORN_BLOCK = "torn_block"
+    MISDIRECTED_BLOCK = "misdirected_block"
+    FOREIGN_BLOCK = "foreign_block"
+    CORRUPT_BLOCK = "corrupt_block"
+    REFUSED_WRITE_APPLIED = "refused_write_applied"
+    LATE_WRITE = "late_write"
+    REPLICA_MISMATCH = "replica_mismatch"
+    MISSING_REPLICA = "missing_replica"
+    UNREADABLE_BLOCK = "unreadable_block"
+
+
+FindingSource = Literal["read", "audit", "read_back"]
+
+
+class Stamp(Struct, frozen=True):
+    """Writer 0 with sequence 0 is zeros. Writer 1 is the prefill."""
+
+    writer: int
+    sequence: int
+
+
+class SectorRun(Struct, kw_only=True, omit_defaults=True):
+    """Consecutive sectors with one origin. The optional fields are what their stamps say."""
+
+    first_sector: int
+    sector_count: int
+    state: Literal["valid", "zeros", "misdirected", "foreign", "corrupt"]
+    run_id: str | None = None
+    file: str | None = None
+    offset: int | None = None  # in bytes, of the first sector
+    writer: int | None = None
+    sequence: int | None = None
+
+
+class ReplicaEvidence(Struct, kw_only=True):
+    """What one replica held when it was read after the finding."""
+
+    server: str
+    # "overwritten": the block was written again before the replica could be read.
+    state: Literal["correct", "wrong", "overwritten", "missing", "unreadable", "unreachable"]
+    found_stamps: list[SectorRun] = []
+    found_bytes: bytes | None = None  # only if they differ from the finding's found_bytes
+    error: str = ""
+
+
+class Operation(Struct, kw_only=True):
+    """One write or read of a block. Positions are in the block's shard."""
+
+    type: Literal["write", "read"]
+    writer: int
+    sequence: int
+    begin: int
+    end: int | None = None
+    outcome: Literal[
+        "open", "acknowledged", "refused", "unknown", "returned", "failed", "abandoned"
+    ]
+    fence: int | None = None
+    returned: Stamp | None = None  # None for a read that returned invalid bytes
+
+
+class Finding(Struct, kw_only=True):
+    kind: FindingKind
+    file: str
+    block: int
+    expected_stamps: list[Stamp]
+    found_bytes: bytes
+    found_stamps: list[SectorRun]
+    replicas: list[ReplicaEvidence]
+    summary: str  # one sentence: what is wrong, and why the history forbids it
+    source: FindingSource
+    fault_location: Literal["stored_bytes", "read_path", "unknown"] = "unknown"
+    served_by: str | None = None  # the server that answered the read, where the store tells
+    first_wrong_byte: int | None = None  # offset in the block, against the nearest expected stamp
+    operations: list[Operation] = []
+    faults: list[FaultEvent] = []
+    waiver: str | None = None  # the reason, if the scenario waives this kind
+    seconds: float = 0.0  # run seconds at which it was reported
+    position: int = 0  # of the violating record, or the audit's generation
+    address: int = 0
+    content: int = 0  # content ID of found_bytes
+
+
+class FindingGroup(Struct, kw_only=True):
+    """All findings with one cause. `count` is exact, also beyond the limit on detailed findings."""
+
+    kind: FindingKind
+    source: FindingSource
+    servers: list[str]  # the replicas that were wrong
+    count: int
+    file_count: int
+    waiver: str | None = None

@@ -1,0 +1,83 @@
+"""Journal records: 32 bytes each. A record's position is its index in its shard's log.
+
+`operation` is `writer << 40 | sequence` of the request. A client numbers its records 1, 2, 3, ...
+per shard in `number`, modulo 2**32, and the judge applies only the first occurrence. Control
+records have `operation == 0` and no number: they are idempotent. A client's record covers `count`
+blocks from `address`, within one region. Outcomes may cover a request in several records.
+"""
+
+from enum import IntEnum
+
+import numpy as np
+
+from stamphunt.model.arrays import RecordArray
+
+RECORD_DTYPE = np.dtype(
+    [
+        ("address", "<i8"),
+        ("content", "<i8"),
+        ("operation", "<i8"),
+        ("number", "<u4"),
+        ("count", "<u2"),
+        ("kind", "u1"),
+        ("flags", "u1"),
+    ],
+    align=True,
+)
+RECORD_SIZE = RECORD_DTYPE.itemsize
+PAYLOAD_BYTES_PER_RECORD = 16
+FLAG_HAS_PAYLOAD = 1
+
+
+class RecordKind(IntEnum):
+    # The stamp of a write is its `operation`; `content` is 0.
+    WRITE_INTENT = 1
+    WRITE_ACKNOWLEDGED = 2  # may follow WRITE_UNKNOWN
+    WRITE_REFUSED = 3  # may follow WRITE_UNKNOWN
+    WRITE_UNKNOWN = 4
+    WRITE_FENCED = 5  # the unknown write can no longer land
+
+    READ_BEGIN = 6
+    # Every covered block held `content`. If that is negative, count is 1, and with
+    # FLAG_HAS_PAYLOAD the bytes follow as a payload.
+    READ_RESULT = 7
+    READ_FAILED = 8  # the store returned an error
+    READ_ABANDONED = 9  # no reply within operation_timeout
+    READ_LATE = 10  # like READ_RESULT, after READ_ABANDONED, for negative content only
+
+    # Control records. Prefill records cover addresses [address, content), and go to every shard.
+    PREFILL_INTENT = 11
+    PREFILL_ACKNOWLEDGED = 12
+    WRITER_CLOSED = 13  # open writes of writer `content` become unknown, open reads abandoned
+    WRITER_FENCED = 14  # writer `content` is dead, and none of its writes can land any more
+    GENERATION = 15  # no effect; its position is a write generation
+    NOTE = 16  # the payload is passed through to the judge's event stream
+
+    # 16 bytes in `address` and `content`. Payload records directly follow their owner, in the
+    # same append, in the owner's shard. They have no operation and no number, and are dropped
+    # with a duplicate owner. The first one holds the length in bytes in `address`.
+    PAYLOAD = 17
+
+
+def make_control_record(kind: RecordKind, address: int = 0, content: int = 0) -> RecordArray:
+    return np.array([(address, content, 0, 0, 0, kind, 0)], RECORD_DTYPE)
+
+
+def encode_payload(data: bytes) -> RecordArray:
+    """Return the PAYLOAD records for `data`."""
+    padding = bytes(-len(data) % PAYLOAD_BYTES_PER_RECORD)
+    words = np.frombuffer(data + padding, "<i8")
+    records = np.zeros(1 + len(words) // 2, RECORD_DTYPE)
+    records["kind"] = RecordKind.PAYLOAD
+    records["address"][0] = len(data)
+    records["address"][1:] = words[0::2]
+    records["content"][1:] = words[1::2]
+    return records
+
+
+def decode_payload(records: RecordArray, owner_index: int) -> bytes:
+    """Return the payload that follows `records[owner_index]`."""
+    length = int(records["address"][owner_index + 1])
+    start = owner_index + 2
+    body = records[start : start - (-length // PAYLOAD_BYTES_PER_RECORD)]
+    return np.column_stack((body["address"], body["content"])).tobytes()[:length]

@@ -1,0 +1,5 @@
+"""The roles that a node can have."""
+
+from typing import Literal
+
+Role = Literal["server", "checker", "coordinator", "client"]

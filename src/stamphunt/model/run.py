@@ -1,0 +1,60 @@
+"""The immutable description of one run, which every node receives.
+
+A node is a role and an index, such as server 2. It has one data directory and several processes:
+
+| Role        | Processes                                                        |
+|-------------|------------------------------------------------------------------|
+| server      | `scanner-N`, and the adapter's services, such as `server-N`      |
+| checker     | `journal-N`, `judge-N`                                           |
+| client      | `relay-N`, `bulk-N`, `client-K`, and the adapter's services      |
+| coordinator | `coordinator-0`                                                  |
+
+Client K runs on client host `K % host_count`. Each machine runs one `agent-N`.
+"""
+
+from msgspec import Struct
+
+from stamphunt.model.content import FIRST_CLIENT_WRITER
+from stamphunt.model.layout import Layout
+from stamphunt.model.roles import Role
+from stamphunt.model.scenario import Contract, Scenario
+
+FORMAT_VERSION = 1
+COORDINATOR = "coordinator-0"
+
+
+class Endpoint(Struct, frozen=True, array_like=True):
+    """Where a process serves RPC. It serves Prometheus metrics on `port + 1`."""
+
+    host: str
+    port: int
+
+
+class RunSpec(Struct, frozen=True, kw_only=True):
+    format_version: int = FORMAT_VERSION
+    scenario: Scenario
+    layout: Layout
+    contract: Contract
+    server_names: list[str]  # as shown in findings, by server index
+    endpoints: dict[str, Endpoint]  # by process name; clients do not listen
+    machine_names: tuple[str, ...] = ("local",)
+    machine_indexes: dict[Role, list[int]] = {}  # by role and node index
+    real_disk_faults: bool = False  # loop file systems instead of emulation
+
+    def get_node_count(self, role: Role) -> int:
+        return {
+            "server": len(self.server_names),
+            "checker": self.scenario.checker.node_count,
+            "client": self.scenario.workload.host_count,
+            "coordinator": 1,
+        }[role]
+
+    def get_agent_name(self, role: Role, index: int) -> str:
+        return f"agent-{self.machine_indexes[role][index]}"
+
+    def make_writer(self, host_index: int, counter: int) -> int:
+        """Return the ID of the client process that a host starts as its `counter`-th."""
+        return FIRST_CLIENT_WRITER + counter * self.scenario.workload.host_count + host_index
+
+    def get_writer_host(self, writer: int) -> int:
+        return (writer - FIRST_CLIENT_WRITER) % self.scenario.workload.host_count

@@ -1,0 +1,120 @@
+"""The resolved scenario: sizes in bytes, durations in seconds. `docs/scenarios.md` has each key."""
+
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, Struct, field
+
+from stamphunt.model.findings import FindingKind
+from stamphunt.model.roles import Role
+
+KIB = 1 << 10
+MIB = 1 << 20
+
+Size = Annotated[int, Meta(ge=0, extra={"unit": "size"})]
+Duration = Annotated[float, Meta(ge=0, extra={"unit": "duration"})]
+Fraction = Annotated[float, Meta(ge=0, le=1)]
+
+Consistency = Literal["regular", "linearizable"]
+FaultAction = Literal["kill", "pause", "fill_disk", "wipe_disk", "partition", "power_loss"]
+
+
+class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A table of the scenario file."""
+
+
+class TargetSettings(Section, frozen=True, kw_only=True):
+    adapter: str = "reference"
+    # Every other key of the [target] table. The adapter's `options_type` validates them.
+    options: dict[str, Any] = {}
+
+
+class CheckerSettings(Section, frozen=True, kw_only=True):
+    node_count: int = 3
+    shard_count: int = 0  # 0 means one per history node
+    region_size: Size = 64 * MIB
+    batch_delay: Duration = 0.0  # how long a relay collects records before it sends them
+    max_judge_lag: Duration = 5.0  # beyond this the load pauses
+    checkpoint_interval: Duration = 30.0
+
+
+class ContractSettings(Section, frozen=True, kw_only=True):
+    """Overrides of the adapter's contract."""
+
+    consistency: Consistency | None = None
+    heal_window: Duration | None = None
+    late_write_window: Duration | None = None
+    replica_count: int | None = None
+
+
+class AuditSettings(Section, frozen=True, kw_only=True):
+    interval: Duration = 2.0  # between generations during the load; 0 disables those rounds
+    scrub_rate: Size = 4 * MIB  # bytes per second and server, during the load
+    final_timeout: Duration | None = None  # without progress; None derives it from heal_window
+    max_abandoned_read_fraction: Fraction = 0.5
+
+
+class Phase(Section, frozen=True, kw_only=True):
+    at: Duration = 0.0
+    files: tuple[int, int] | None = None  # inclusive index range
+    rate_multiplier: float = 1.0
+
+
+class WorkloadSettings(Section, frozen=True, kw_only=True):
+    client_count: int = 64
+    host_count: int = 2
+    file_count: int = 16
+    file_size: Size = 64 * MIB
+    prefill_fraction: Fraction = 0.5
+    block_writes_per_second: float = 2000  # 0 is unthrottled
+    read_fraction: Fraction = 0.5
+    write_blocks: tuple[int, int] = (1, 8)
+    read_blocks: tuple[int, int] = (1, 8)
+    zipf_exponent: float = 0.99
+    operation_timeout: Duration = 1.0
+    aimed_read_fraction: Fraction = 0.8  # of all reads
+    steering_fraction: Fraction = 0.8  # of the ranges that a fault affected
+    phases: list[Phase] = []
+
+
+class FaultSettings(Section, frozen=True, kw_only=True):
+    action: FaultAction = "kill"
+    role: Role = "server"
+    phase: Literal["prefill", "load", "final_audit"] = "load"  # `at` counts from its start
+    at: Duration | None = None
+    every: Duration | None = None
+    nodes: list[int] = []  # empty means `count` random nodes
+    count: int = 1
+    duration: Duration | Literal["forever"] = 4.0
+    heal_window: Duration | None = None
+    direction: Literal["both", "inbound", "outbound"] = "both"  # packets that a partition drops
+    process: Literal["all", "relay", "client", "journal", "judge"] = "all"  # kill and pause
+
+
+class Waiver(Section, frozen=True, kw_only=True):
+    kind: FindingKind
+    reason: str
+
+
+class Scenario(Section, frozen=True, kw_only=True):
+    seed: int = 1
+    duration: Duration = 30.0
+    block_size: Size = 4 * KIB
+    # How fill_disk and power_loss act on our own nodes. "auto" is "real" with root.
+    disk_faults: Literal["auto", "real", "emulated"] = "auto"
+    target: TargetSettings = field(default_factory=TargetSettings)
+    checker: CheckerSettings = field(default_factory=CheckerSettings)
+    contract: ContractSettings = field(default_factory=ContractSettings)
+    audit: AuditSettings = field(default_factory=AuditSettings)
+    workload: WorkloadSettings = field(default_factory=WorkloadSettings)
+    faults: list[FaultSettings] = []
+    waivers: list[Waiver] = []
+
+
+class Contract(Struct, frozen=True, kw_only=True):
+    """What the store promises."""
+
+    consistency: Consistency = "regular"
+    heal_window: float
+    late_write_window: float | None = None  # None means heal_window; resolved in a RunSpec
+    replica_count: int = 3
+    confirms_fences: bool = False  # whether the adapter implements write fences

@@ -1,0 +1,101 @@
+"""The contents of `verdict.json`, `status.json` and `samples.jsonl`."""
+
+from typing import Any, Literal
+
+from msgspec import Struct, field
+
+from stamphunt.model.findings import FindingGroup
+from stamphunt.model.run import FORMAT_VERSION
+from stamphunt.model.scenario import Waiver
+from stamphunt.model.timeline import FaultEvent
+
+Outcome = Literal["pass", "fail", "pending", "inconclusive"]
+RunPhase = Literal["starting", "prefill", "load", "drain", "heal_window", "final_audit", "done"]
+
+EXIT_CODES: dict[Outcome, int] = {"pass": 0, "fail": 1, "pending": 3, "inconclusive": 3}
+
+
+class Counts(Struct, kw_only=True):
+    block_writes_acknowledged: int = 0
+    block_writes_unknown: int = 0
+    block_writes_refused: int = 0
+    block_reads_judged: int = 0
+    block_reads_failed: int = 0
+    block_reads_abandoned: int = 0
+    block_reads_mixed: int = 0  # legal mixes of versions, under `regular`
+    blocks_prefilled: int = 0
+    blocks_read_back: int = 0
+    replica_blocks_verified: int = 0
+    replica_blocks_pending: int = 0
+    faults_healed: int = 0  # server faults that missed writes, and whose replicas then matched
+
+
+class Timings(Struct, kw_only=True):
+    startup_seconds: float = 0.0
+    prefill_seconds: float = 0.0
+    load_seconds: float = 0.0
+    final_audit_seconds: float = 0.0
+    time_to_verdict_seconds: float = 0.0  # from the end of the load
+    checker_cpu_seconds: float = 0.0
+    target_cpu_seconds: float = 0.0
+    journal_wait_p50_ms: float = 0.0
+    journal_wait_p99_ms: float = 0.0
+    journal_wait_max_ms: float = 0.0
+    judge_lag_p99_ms: float = 0.0
+    blind_interval_p50_ms: float = 0.0  # from a store's reply until its record is durable
+    blind_interval_p99_ms: float = 0.0
+
+
+class Coverage(Struct, kw_only=True):
+    # Acknowledged block writes that a read returned, or that lasted until the final audit.
+    checked_write_fraction: float = 0.0
+    unknown_writes_applied: int = 0
+    unknown_writes_not_applied: int = 0  # overwritten or ruled out without having been seen
+    audited_bytes_by_server: dict[str, int] = {}
+    audit_round_count: int = 0
+    audit_traffic_bytes: int = 0
+    faults_with_effect: int = 0
+
+
+class Sample(Struct, kw_only=True):
+    """The load over about one second."""
+
+    seconds: float
+    offered_block_writes_per_second: float = 0.0
+    block_writes_per_second: float = 0.0  # acknowledged
+    block_reads_per_second: float = 0.0
+    unknown_block_writes_per_second: float = 0.0
+    refused_block_writes_per_second: float = 0.0
+    write_latency_p50_ms: float = 0.0  # from the scheduled start
+    write_latency_p99_ms: float = 0.0
+    journal_wait_p99_ms: float = 0.0
+    judge_lag_ms: float = 0.0
+    checker_limits_load: bool = False
+
+
+class Verdict(Struct, kw_only=True):
+    """The verdict so far in `status.json`, and the final one in `verdict.json`."""
+
+    format_version: int = FORMAT_VERSION
+    verdict: Outcome
+    reasons: list[str]
+    finding_count: int = 0  # waived findings included
+    waived_finding_count: int = 0
+    finding_groups: list[FindingGroup] = []
+    waivers: list[Waiver] = []
+    heal_window_seconds: float
+    counts: Counts = field(default_factory=Counts)
+    timings: Timings = field(default_factory=Timings)
+    coverage: Coverage = field(default_factory=Coverage)
+    faults: list[FaultEvent] = []
+    phase: RunPhase = "starting"
+    phase_begin_seconds: dict[RunPhase, float] = {}
+    seconds: float = 0.0  # run seconds
+    phase_fraction: float = 0.0  # progress of the current phase
+    phase_seconds_left: float | None = None
+    sample: Sample | None = None  # the newest
+    warnings: list[str] = []
+    run_id: str
+    seed: int
+    versions: dict[str, str] = {}
+    scenario: dict[str, Any] = {}  # resolved

@@ -1,0 +1,1 @@
+"""HTML, JUnit and text renderings of a verdict."""

@@ -1,0 +1,1 @@
+"""What every node process is given: context, disk and metrics."""

@@ -1,0 +1,29 @@
+"""What a process of a run is given."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from stamphunt.metadata.store import MetadataStore
+from stamphunt.model.run import RunSpec
+from stamphunt.runtime.disk import Disk
+from stamphunt.runtime.metrics import Metrics
+from stamphunt.transport.network import Network
+
+
+@dataclass(kw_only=True)
+class NodeContext:
+    """A process's entry point is `async def run_x(context)`, and runs until it is killed.
+
+    The network starts to listen at the entry point's first suspension, so register handlers before
+    the first `await`. Peers and the metadata store may be down at any time, also at the start. An
+    exception that escapes the entry point ends the process, and the agent restarts it.
+    """
+
+    spec: RunSpec
+    name: str  # such as "journal-2"
+    index: int  # the number in the name
+    network: Network
+    metadata: MetadataStore  # private to the run; each package uses its own key prefix
+    disk: Disk  # the node's data directory, shared by its processes and subject to faults
+    safe_directory: Path  # the machine's directory that faults never touch
+    metrics: Metrics = field(default_factory=Metrics)

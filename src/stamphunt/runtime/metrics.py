@@ -1,0 +1,48 @@
+"""Prometheus metrics of one process."""
+
+from collections.abc import Callable, Iterator
+
+from prometheus_client import CollectorRegistry, ProcessCollector, start_http_server
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+
+from stamphunt.model.run import Endpoint
+from stamphunt.transport.credentials import AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, Credentials
+from stamphunt.transport.network import is_loopback
+
+_Family = type[CounterMetricFamily] | type[GaugeMetricFamily]
+
+
+class Metrics:
+    """Values are read at scrape time, on another thread, so they cost nothing on a hot path."""
+
+    def __init__(self) -> None:
+        self._sources: dict[str, tuple[_Family, str, Callable[[], float]]] = {}
+
+    def add_counter(self, name: str, description: str, get_value: Callable[[], float]) -> None:
+        self._sources[name] = CounterMetricFamily, description, get_value
+
+    def add_gauge(self, name: str, description: str, get_value: Callable[[], float]) -> None:
+        self._sources[name] = GaugeMetricFamily, description, get_value
+
+    def collect(self) -> Iterator[Metric]:
+        for name, (family, description, get_value) in list(self._sources.items()):
+            yield family(f"stamphunt_{name}", description, value=float(get_value()))
+
+    def start_server(self, endpoint: Endpoint, credentials: Credentials) -> None:
+        """Serve on the port after the RPC port. Other addresses than loopback use mutual TLS."""
+        registry = CollectorRegistry()
+        ProcessCollector(registry=registry)
+        registry.register(self)
+        if is_loopback(endpoint.host):
+            start_http_server(endpoint.port + 1, endpoint.host, registry)
+            return
+        assert credentials.directory is not None
+        start_http_server(
+            endpoint.port + 1,
+            endpoint.host,
+            registry,
+            certfile=str(credentials.directory / CERTIFICATE_FILE),
+            keyfile=str(credentials.directory / KEY_FILE),
+            client_cafile=str(credentials.directory / AUTHORITY_FILE),
+            client_auth_required=True,
+        )

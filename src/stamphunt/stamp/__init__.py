@@ -1,0 +1,1 @@
+"""Self-verifying block content."""

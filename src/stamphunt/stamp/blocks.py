@@ -1,0 +1,108 @@
+"""Single blocks as bytes, for findings and for people. Hot paths use `stamp.kernels`."""
+
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+from msgspec import structs
+
+from stamphunt.model.content import SECTOR_SIZE, split_stamp
+from stamphunt.model.findings import SectorRun
+from stamphunt.model.layout import Layout, split_address
+from stamphunt.stamp.kernels import (
+    HEADER_WORDS,
+    SECTOR_WORDS,
+    fill_range,
+    identify_range,
+    is_sector_valid,
+)
+
+
+def generate_block(layout: Layout, address: int, stamp: int) -> bytes:
+    buffer = np.empty(layout.block_size, np.uint8)
+    fill_range(buffer, layout.block_size, layout.run_id, address, stamp)
+    return buffer.tobytes()
+
+
+def identify_bytes(layout: Layout, address: int, data: bytes) -> int:
+    """Return the content ID of one block."""
+    contents = np.empty(1, np.int64)
+    buffer = np.frombuffer(bytearray(data), np.uint8)
+    identify_range(buffer, layout.block_size, layout.run_id, address, contents)
+    return int(contents[0])
+
+
+def is_mix_of(layout: Layout, address: int, data: bytes, stamps: Iterable[int]) -> bool:
+    """Return whether every byte of `data` equals that byte of one of `stamps`."""
+    found = np.frombuffer(data, np.uint8)
+    explained = np.zeros(len(found), np.bool_)
+    for stamp in stamps:
+        explained |= found == np.frombuffer(generate_block(layout, address, stamp), np.uint8)
+    return bool(explained.all())
+
+
+def find_first_wrong_byte(
+    layout: Layout, address: int, data: bytes, stamps: Iterable[int]
+) -> int | None:
+    """Return the first offset at which `data` differs from the most similar of `stamps`."""
+    found = np.frombuffer(data, np.uint8)
+    differences = (
+        np.flatnonzero(found != np.frombuffer(generate_block(layout, address, stamp), np.uint8))
+        for stamp in stamps
+    )
+    nearest = min(differences, key=len, default=None)
+    return None if nearest is None or not len(nearest) else int(nearest[0])
+
+
+def describe_sectors(
+    data: bytes, layout: Layout | None = None, address: int = 0
+) -> list[SectorRun]:
+    """Decode whole sectors. With `layout`, compare their stamps with the block at `address`."""
+    runs: list[SectorRun] = []
+    for sector in _decode_sectors(data, layout, address):
+        if runs and is_continuation(runs[-1], sector):
+            runs[-1].sector_count += 1
+        else:
+            runs.append(sector)
+    return runs
+
+
+def is_continuation(run: SectorRun, following: SectorRun) -> bool:
+    """Return whether `following` has the origin of `run`, and starts where `run` ends."""
+    return following == structs.replace(
+        run,
+        first_sector=run.first_sector + run.sector_count,
+        sector_count=following.sector_count,
+        offset=None if run.offset is None else run.offset + run.sector_count * SECTOR_SIZE,
+    )
+
+
+def _decode_sectors(data: bytes, layout: Layout | None, address: int) -> Iterator[SectorRun]:
+    words = np.frombuffer(bytearray(data), np.uint64)
+    expected_file_index, block = split_address(address)
+    for index, start in enumerate(range(0, len(words), SECTOR_WORDS)):
+        if not is_sector_valid(words, start):
+            is_corrupt = words[start : start + SECTOR_WORDS].any()
+            yield SectorRun(
+                first_sector=index, sector_count=1, state="corrupt" if is_corrupt else "zeros"
+            )
+            continue
+        file_word, run_id, offset, stamp = words[start : start + HEADER_WORDS].tolist()
+        file_index = file_word >> 32
+        writer, sequence = split_stamp(stamp)
+        sector = SectorRun(
+            first_sector=index,
+            sector_count=1,
+            state="valid",
+            run_id=f"{run_id:016x}",
+            file=f"stamphunt-{run_id:016x}/f{file_index}",
+            offset=offset,
+            writer=writer,
+            sequence=sequence,
+        )
+        if layout is not None:
+            expected_offset = block * layout.block_size + index * SECTOR_SIZE
+            if run_id != layout.run_id:
+                sector.state = "foreign"
+            elif (file_index, offset) != (expected_file_index, expected_offset):
+                sector.state = "misdirected"
+        yield sector

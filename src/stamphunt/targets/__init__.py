@@ -1,0 +1,1 @@
+"""The adapter protocol and the built-in adapters."""

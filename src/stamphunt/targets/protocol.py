@@ -1,0 +1,160 @@
+"""The adapter protocol: all that the checker knows about a store. See `docs/adapters.md`."""
+
+import mmap
+from abc import ABC, abstractmethod
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from enum import IntEnum
+from pathlib import Path
+from typing import Any, ClassVar, Protocol
+
+import numpy as np
+
+from stamphunt.model.arrays import BoolArray, ByteArray, Int64Array
+from stamphunt.model.placement import Placement
+from stamphunt.model.roles import Role
+from stamphunt.model.scenario import Contract, Scenario
+from stamphunt.runtime.context import NodeContext
+
+
+class BlockStatus(IntEnum):
+    UNKNOWN = 0  # any error: a write may have landed, or may land later; a read has no data
+    OK = 1  # a write is durable; a read's data is in the buffer
+    REFUSED = 2  # a write was refused for a full disk
+
+
+@dataclass(slots=True)
+class IoBatch:
+    """Independent requests, in no order. Request `i` covers consecutive blocks of one file.
+
+    Its blocks are `offsets[i]` to `offsets[i + 1]` of `buffer` and `statuses`. The session owns a
+    request's part of them until it has reported the request as complete.
+    """
+
+    addresses: Int64Array  # per request: its first block
+    offsets: Int64Array  # per request, and one more entry
+    is_write: BoolArray  # per request
+    sequences: Int64Array  # per request: grows within the session; names a write in a fence
+    buffer: ByteArray  # page-aligned
+    statuses: ByteArray  # per block: BlockStatus, initially UNKNOWN; set by the session
+    served_by: Int64Array  # per request: a server index, initially -1; set if the store tells
+
+
+def allocate_buffer(size: int) -> ByteArray:
+    """Return zeroed, page-aligned memory, as direct I/O requires."""
+    return np.frombuffer(mmap.mmap(-1, size, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS), np.uint8)
+
+
+class Session(Protocol):
+    """One client process's access to the store. Methods run on the event loop and never block."""
+
+    max_outstanding_requests: int  # the caller submits no more than this
+
+    def submit(self, batch: IoBatch, on_complete: Callable[[Int64Array], None]) -> None:
+        """Start all requests. Never resend a write that may have reached the store.
+
+        `on_complete` gets the indexes of finished requests, on the event loop, possibly before
+        `submit` returns. Each request is reported exactly once, however late.
+        """
+
+    async def fence_write(self, address: int, block_count: int, sequence: int) -> bool:
+        """Return True once the store confirms that the write can no longer land, else False.
+
+        Called only if the contract has `confirms_fences`, also while the write is outstanding.
+        """
+
+    def close(self) -> None: ...
+
+
+class ReplicaFile(Protocol):
+    """The stored bytes of one replica. Methods block, and raise OSError."""
+
+    def get_size(self) -> int: ...
+
+    def find_data(self, offset: int) -> tuple[int, int] | None:
+        """Return the next byte range [start, end) at or after `offset` that is not a hole."""
+
+    def read_into(self, offset: int, buffer: ByteArray) -> int:
+        """Read past the page cache, and return the byte count, which is short only at the end.
+
+        `offset`, and the address and length of `buffer`, are multiples of 4096.
+        """
+
+    def close(self) -> None: ...
+
+
+class ReplicaReader(Protocol):
+    def open_file(self, path: str) -> ReplicaFile:
+        """Open the replica of `path`, which is relative to the store's root.
+
+        Raises FileNotFoundError if the server does not have the file, and ReplicaUnavailableError
+        if its storage as a whole is absent.
+        """
+
+
+class ReplicaUnavailableError(Exception):
+    """The server's storage cannot be read now, for example because it is not mounted."""
+
+
+@dataclass(frozen=True)
+class Service:
+    """A process of the store that stamphunt runs on every node of `role`, as `<name>-<index>`."""
+
+    name: str
+    role: Role
+    run: Callable[[NodeContext], Awaitable[None]]
+
+
+class Target(ABC):
+    """An adapter, registered under the entry point group `stamphunt.adapters`.
+
+    Class methods run where the run is planned. Each process that needs the store then creates one
+    instance. Methods raise ConfigurationError for what the user has to correct.
+    """
+
+    options_type: ClassVar[type[Any]]  # a msgspec Struct for the keys of [target]
+    services: ClassVar[Sequence[Service]] = ()
+
+    def __init__(self, context: NodeContext) -> None:
+        self.context = context
+
+    @classmethod
+    @abstractmethod
+    def get_contract(cls, scenario: Scenario) -> Contract: ...
+
+    @classmethod
+    @abstractmethod
+    def get_server_names(cls, scenario: Scenario) -> list[str]:
+        """Name the servers whose replicas can be read, in index order. May be empty."""
+
+    @classmethod
+    def load_kernels(cls) -> None:
+        """Compile or import what processes should share. Called once before they are forked."""
+
+    @abstractmethod
+    async def create_files(self) -> None:
+        """Create the run's directory, its files and the probe file, sparse and at full size.
+
+        Runs on a client host. It may be repeated after a crash, before any write.
+        """
+
+    @abstractmethod
+    async def get_placement(self) -> Placement:
+        """Return the current placement. Runs on a client host, before and after audit rounds."""
+
+    @abstractmethod
+    async def open_session(self, client_index: int, session_id: int) -> Session:
+        """Open a session on client host `client_index % host_count`. IDs are never reused."""
+
+    @abstractmethod
+    def open_replica(self, server_index: int) -> ReplicaReader:
+        """Return the reader of a server's replicas. Runs on that server."""
+
+    async def fence_session(self, session_id: int) -> bool:
+        """Like `Session.fence_write`, for every write of a session whose process is dead."""
+        return False
+
+    @classmethod
+    def read_injections(cls, safe_directory: Path) -> bytes:
+        """Return this machine's lines of `injections.jsonl`. Called only after the verdict."""
+        return b""

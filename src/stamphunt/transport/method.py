@@ -1,0 +1,35 @@
+"""Typed RPC methods, and the errors of a call."""
+
+import zlib
+from typing import Any, Generic, TypeVar
+
+from stamphunt.transport.codec import create_decoder
+
+Request = TypeVar("Request")
+Response = TypeVar("Response")
+
+
+class RpcError(Exception):
+    """The call gave no result. It may or may not have been executed."""
+
+
+class ConnectError(RpcError):
+    """No connection could be made, so the request was not sent."""
+
+
+class RpcTimeoutError(RpcError):
+    """No reply arrived in time. The request may still be executed."""
+
+
+class RemoteError(RpcError):
+    """The handler raised an exception. Raise it in a handler to reject a request unlogged."""
+
+
+class Method(Generic[Request, Response]):
+    """Declare as `GET: Method[Key, Value] = Method("store.get", Key, Value)`."""
+
+    def __init__(self, name: str, request_type: Any, response_type: Any) -> None:
+        self.name = name
+        self.id = zlib.crc32(name.encode())
+        self.decode_request = create_decoder(request_type).decode
+        self.decode_response = create_decoder(response_type).decode

@@ -1,0 +1,164 @@
+"""A process's RPC server and its connections to other processes, by name."""
+
+import asyncio
+import ipaddress
+import logging
+import socket
+import ssl
+from collections.abc import Awaitable, Callable, Mapping
+from typing import Any
+
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.run import Endpoint
+from stamphunt.transport.connection import Connection
+from stamphunt.transport.credentials import Credentials
+from stamphunt.transport.method import ConnectError, Method, Request, Response
+
+logger = logging.getLogger(__name__)
+
+_CONNECT_TIMEOUT_SECONDS = 5.0
+_TLS_HANDSHAKE_TIMEOUT_SECONDS = 30.0
+_IP_BIND_ADDRESS_NO_PORT = 24  # ip(7); the socket module names it from Python 3.12
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+class Network:
+    def __init__(
+        self,
+        endpoints: Mapping[str, Endpoint],
+        credentials: Credentials,
+        source_host: str | None = None,
+    ) -> None:
+        """`source_host` is the local address of outgoing connections, which partitions match."""
+        self.endpoints = endpoints
+        self.credentials = credentials
+        self._source_host = source_host
+        self._handlers: dict[int, tuple[Method[Any, Any], Callable[[Any, Connection], Any]]] = {}
+        self._shared: dict[str, asyncio.Task[Connection]] = {}
+        self._connections: set[Connection] = set()
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def register(
+        self,
+        method: Method[Request, Response],
+        handler: Callable[[Request, Connection], Response | Awaitable[Response]],
+    ) -> None:
+        """Serve `method` on every connection, accepted or dialled.
+
+        A handler returns the response, a future or a coroutine. A plain function runs at once, so
+        it sees requests strictly in order and costs no task.
+        """
+        self._handlers[method.id] = method, handler
+
+    def listen(self, name: str) -> None:
+        """Start accepting connections on the endpoint of process `name`."""
+        endpoint = self.endpoints[name]
+        context = self._get_tls_context(endpoint, server_side=True)
+        listener = socket.create_server((endpoint.host, endpoint.port), backlog=4096)
+        listener.setblocking(False)
+        self._start_task(self._accept_connections(listener, context))
+
+    async def connect(self, name: str, timeout: float = _CONNECT_TIMEOUT_SECONDS) -> Connection:
+        """Open a new connection that the caller owns. Raises ConnectError."""
+        endpoint = self.endpoints[name]
+        context = self._get_tls_context(endpoint, server_side=False)
+        loop = asyncio.get_running_loop()
+        tcp = socket.socket()
+        try:
+            tcp.setblocking(False)
+            if self._source_host:
+                tcp.setsockopt(socket.IPPROTO_IP, _IP_BIND_ADDRESS_NO_PORT, 1)
+                tcp.bind((self._source_host, 0))
+            async with asyncio.timeout(timeout):
+                await loop.sock_connect(tcp, (endpoint.host, endpoint.port))
+                _, connection = await loop.create_connection(
+                    lambda: Connection(self._handlers, self.credentials.token, name),
+                    sock=tcp,
+                    ssl=context,
+                    server_hostname="" if context else None,
+                )
+        except BaseException as error:
+            tcp.close()
+            if not isinstance(error, OSError):
+                raise
+            address = f"{endpoint.host}:{endpoint.port}"
+            raise ConnectError(f"cannot connect to {name} at {address}: {error!r}") from error
+        self._track_connection(connection)
+        return connection
+
+    async def get_connection(self, name: str) -> Connection:
+        """Return the shared connection to `name`, and open it first if necessary."""
+        task = self._shared.get(name)
+        if task is None or (task.done() and (task.exception() or task.result().is_closed)):
+            task = self._shared[name] = asyncio.create_task(self.connect(name))
+            task.add_done_callback(lambda done: done.cancelled() or done.exception())
+        return task.result() if task.done() else await asyncio.shield(task)
+
+    async def call(
+        self, name: str, method: Method[Request, Response], request: Request, timeout: float | None
+    ) -> Response:
+        """Call once over the shared connection. Connecting and the reply get `timeout` each."""
+        try:
+            async with asyncio.timeout(timeout):
+                connection = await self.get_connection(name)
+        except TimeoutError:
+            raise ConnectError(f"cannot connect to {name} within {timeout} s") from None
+        return await connection.call(method, request, timeout)
+
+    def close(self) -> None:
+        for task in (*self._tasks, *self._shared.values()):
+            task.cancel()
+        self._shared.clear()
+        for connection in list(self._connections):
+            connection.close()
+
+    def _get_tls_context(self, endpoint: Endpoint, server_side: bool) -> ssl.SSLContext | None:
+        if is_loopback(endpoint.host):
+            return None
+        if self.credentials.directory is None:
+            raise ConfigurationError(f"address {endpoint.host} is not loopback and requires TLS")
+        return self.credentials.get_tls_context(server_side)
+
+    async def _accept_connections(
+        self, listener: socket.socket, context: ssl.SSLContext | None
+    ) -> None:
+        loop = asyncio.get_running_loop()
+        with listener:
+            while True:
+                try:
+                    tcp, address = await loop.sock_accept(listener)
+                except OSError as error:
+                    logger.warning("accept failed: %r", error)
+                    await asyncio.sleep(0.1)
+                else:
+                    self._start_task(self._serve_socket(tcp, address, context))
+
+    async def _serve_socket(
+        self, tcp: socket.socket, address: object, context: ssl.SSLContext | None
+    ) -> None:
+        try:
+            _, connection = await asyncio.get_running_loop().connect_accepted_socket(
+                lambda: Connection(self._handlers, self.credentials.token, None),
+                tcp,
+                ssl=context,
+                ssl_handshake_timeout=_TLS_HANDSHAKE_TIMEOUT_SECONDS if context else None,
+            )
+        except OSError as error:
+            logger.warning("refused peer %s: TLS handshake failed: %r", address, error)
+        else:
+            self._track_connection(connection)
+
+    def _track_connection(self, connection: Connection) -> None:
+        self._connections.add(connection)
+        connection.add_close_callback(lambda: self._connections.discard(connection))
+
+    def _start_task(self, coroutine: Any) -> None:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)

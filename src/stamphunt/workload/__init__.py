@@ -1,0 +1,1 @@
+"""Client processes, the relay and the prefill."""
