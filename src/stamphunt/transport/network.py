@@ -142,9 +142,10 @@ class Network:
     async def _serve_socket(
         self, tcp: socket.socket, address: object, context: ssl.SSLContext | None
     ) -> None:
+        connection = Connection(self._handlers, self.credentials.token, None)
         try:
-            _, connection = await asyncio.get_running_loop().connect_accepted_socket(
-                lambda: Connection(self._handlers, self.credentials.token, None),
+            await asyncio.get_running_loop().connect_accepted_socket(
+                lambda: connection,
                 tcp,
                 ssl=context,
                 ssl_handshake_timeout=_TLS_HANDSHAKE_TIMEOUT_SECONDS if context else None,

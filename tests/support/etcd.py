@@ -1,0 +1,67 @@
+"""A real three-member etcd for tests."""
+
+import secrets
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+requires_etcd = pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not installed")
+
+
+def create_loopback_address():
+    return "127." + ".".join(str(1 + secrets.randbelow(254)) for _ in range(3))
+
+
+class EtcdCluster:
+    def __init__(self, directory, host=None, command_prefix=(), use_tls=False):
+        """With `use_tls`, `start` expects the credentials in `directory / "credentials"`."""
+        self.directory = directory
+        self.host = host or create_loopback_address()
+        self.command_prefix = list(command_prefix)
+        self.use_tls = use_tls
+        scheme = "https" if use_tls else "http"
+        self.urls = [f"{scheme}://{self.host}:{2379 + 10 * index}" for index in range(3)]
+        self.peer_urls = [f"{scheme}://{self.host}:{2380 + 10 * index}" for index in range(3)]
+        self.members = {}
+
+    def start(self, indexes=range(3)):
+        initial = ",".join(f"m{index}={url}" for index, url in enumerate(self.peer_urls))
+        for index in indexes:
+            command = [
+                *self.command_prefix,
+                "etcd",
+                f"--name=m{index}",
+                f"--data-dir={self.directory}/etcd-{index}",
+                f"--listen-client-urls={self.urls[index]}",
+                f"--advertise-client-urls={self.urls[index]}",
+                f"--listen-peer-urls={self.peer_urls[index]}",
+                f"--initial-advertise-peer-urls={self.peer_urls[index]}",
+                f"--initial-cluster={initial}",
+            ]
+            for prefix in ("--", "--peer-") if self.use_tls else ():
+                credentials = self.directory / "credentials"
+                command += [
+                    f"{prefix}client-cert-auth",
+                    f"{prefix}trusted-ca-file={credentials}/authority.pem",
+                    f"{prefix}cert-file={credentials}/certificate.pem",
+                    f"{prefix}key-file={credentials}/key.pem",
+                ]
+            with (self.directory / f"etcd-{index}.log").open("ab") as log:
+                self.members[index] = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def find_leader(self):
+        """Return the index of the member that logged the newest won election."""
+        terms = {}
+        for index in self.members:
+            for line in (self.directory / f"etcd-{index}.log").read_text().splitlines():
+                if "became leader at term " in line:
+                    terms[int(line.partition("became leader at term ")[2].split('"')[0])] = index
+        return terms[max(terms)]
+
+    def kill(self, indexes=range(3)):
+        for index in indexes:
+            if member := self.members.pop(index, None):
+                member.send_signal(signal.SIGKILL)
+                member.wait()

@@ -1,0 +1,107 @@
+import asyncio
+import contextlib
+
+import numpy as np
+import pytest
+
+from stamphunt.model.arrays import Int64Array
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.run import Endpoint
+from stamphunt.transport import network as network_module
+from stamphunt.transport.certificates import create_credentials
+from stamphunt.transport.connection import HEADER, HELLO, MAX_FRAME_BYTES, REQUEST
+from stamphunt.transport.credentials import Credentials
+from stamphunt.transport.method import ConnectError, Method, RemoteError, RpcError, RpcTimeoutError
+from stamphunt.transport.network import Network
+from tests.support.nodes import CREDENTIALS, create_spec, wait_until
+
+ECHO = Method("echo", Int64Array, Int64Array)
+HANG = Method("hang", None, None)
+REJECT = Method("reject", str, None)
+HELLO_FRAME = HEADER.pack(len(CREDENTIALS.token), HELLO, 0, 0) + CREDENTIALS.token
+
+
+def reject_request(reason, _):
+    raise RemoteError(reason)
+
+
+@contextlib.contextmanager
+def start_server(credentials=CREDENTIALS):
+    server = Network(create_spec(["server-0"]).endpoints, credentials)
+    server.register(ECHO, lambda array, _: array)
+    server.register(HANG, lambda *_: asyncio.Event().wait())
+    server.register(REJECT, reject_request)
+    server.listen("server-0")
+    with contextlib.closing(server):
+        yield server
+
+
+async def assert_server_answers(server, credentials=CREDENTIALS):
+    reply = await Network(server.endpoints, credentials).call("server-0", ECHO, np.arange(3), 30)
+    assert reply.tolist() == [0, 1, 2]
+
+
+async def test_pipelined_calls_of_all_sizes_return_their_own_reply():
+    with start_server() as server:
+        connection = await Network(server.endpoints, CREDENTIALS).connect("server-0")
+        arrays = [np.arange(size) for size in (0, 1, 3_000_000, 5, 70_000, 2)]
+        replies = await asyncio.gather(*(connection.call(ECHO, array, 60) for array in arrays))
+        assert all(map(np.array_equal, replies, arrays))
+
+
+async def test_errors_tell_whether_the_request_was_sent():
+    with start_server() as server:
+        client = Network(server.endpoints, CREDENTIALS)
+        connection = await client.get_connection("server-0")
+        with pytest.raises(RpcTimeoutError):
+            await connection.call(HANG, None, 0.05)
+        with pytest.raises(RemoteError, match="no thanks"):
+            await connection.call(REJECT, "no thanks", 30)
+        pending = connection.call(HANG, None, None)
+    with pytest.raises(RpcError, match="connection lost"):
+        await pending
+    with pytest.raises(ConnectError):
+        await client.call("server-0", HANG, None, 30)
+
+
+@pytest.mark.parametrize(
+    ("data", "expected_log"),
+    [
+        (b"GET / HTTP/1.1\r\n\r\n", "does not carry credentials"),
+        (HEADER.pack(1, REQUEST, 1, HANG.id) + b"\xc0", "does not carry credentials"),
+        (HEADER.pack(5, HELLO, 0, 0) + b"guess", "wrong credentials"),
+        (HELLO_FRAME + HEADER.pack(0, 7, 0, 0), "malformed frame: unknown frame kind"),
+        (HELLO_FRAME + HEADER.pack(1, REQUEST, 1, REJECT.id) + b"\xc1", "malformed frame"),
+        (HELLO_FRAME + HEADER.pack(3, REQUEST, 1, ECHO.id) + b"\xd4\x01\0", "malformed frame"),
+        (HELLO_FRAME + HEADER.pack(MAX_FRAME_BYTES + 1, REQUEST, 1, 0), "oversized frame"),
+    ],
+)
+async def test_bad_peer_is_refused_and_the_server_keeps_serving(data, expected_log, caplog):
+    with start_server() as server:
+        endpoint = server.endpoints["server-0"]
+        reader, writer = await asyncio.open_connection(endpoint.host, endpoint.port)
+        writer.write(data)
+        with contextlib.suppress(ConnectionError):
+            assert await reader.read() == b""
+        assert "refused peer" in caplog.text
+        assert expected_log in caplog.text
+        await assert_server_answers(server)
+
+
+async def test_tls_admits_only_the_certificate_of_the_cluster(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr(network_module, "is_loopback", lambda host: False)
+    for name in ("own", "other"):
+        create_credentials(tmp_path / name, [])
+    (tmp_path / "other/authority.pem").write_bytes((tmp_path / "own/authority.pem").read_bytes())
+    own = Credentials(b"token", tmp_path / "own")
+    with start_server(own) as server:
+        with pytest.raises(RpcError):
+            await assert_server_answers(server, Credentials(b"token", tmp_path / "other"))
+        await wait_until(lambda: "TLS handshake failed" in caplog.text)
+        await assert_server_answers(server, own)
+
+
+async def test_address_other_than_loopback_requires_tls():
+    network = Network({"server-0": Endpoint("192.0.2.1", 7000)}, CREDENTIALS)
+    with pytest.raises(ConfigurationError, match="requires TLS"):
+        network.listen("server-0")
