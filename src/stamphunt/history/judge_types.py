@@ -1,0 +1,106 @@
+"""What the judge returns. This module does not import Numba."""
+
+import numpy as np
+from msgspec import Struct
+
+from stamphunt.model.arrays import Int64Array
+from stamphunt.model.content import Defect
+from stamphunt.model.findings import FindingKind
+
+# Bits of BlockStates.flags.
+WRITE_OPEN = 1  # a write or prefill has an intent and no outcome
+UNFENCED_UNKNOWN = 2  # an unknown write has no write fence, and may still change the block
+
+DEFECT_KINDS = {
+    Defect.TORN: FindingKind.TORN_BLOCK,
+    Defect.CORRUPT: FindingKind.CORRUPT_BLOCK,
+    Defect.MISDIRECTED: FindingKind.MISDIRECTED_BLOCK,
+    Defect.FOREIGN: FindingKind.FOREIGN_BLOCK,
+    Defect.UNREADABLE: FindingKind.UNREADABLE_BLOCK,
+    Defect.MISSING: FindingKind.MISSING_REPLICA,
+}
+
+
+class Violation(Struct, kw_only=True, tag=True):
+    """Content that the history forbids. Positions are in the block's shard."""
+
+    position: int  # of the record that completes the proof: a read result or a refusal
+    address: int
+    kind: FindingKind
+    content: int  # content ID of what the read returned
+    expected: list[int]  # stamps that were legal for the read, ascending; a long list is truncated
+    found_bytes: bytes | None = None  # only for negative content that came with a payload
+    reader: int = 0  # the read's operation; 0 if a refusal completes the proof
+    read_begin: int = -1  # position of the read's registration; -1 if there is no open read
+    witness: int = 0  # stamp of the version that proves the violation; 0 if none is needed
+
+
+class Note(Struct, tag=True):
+    """The payload of a NOTE record."""
+
+    position: int
+    data: bytes
+
+
+class JudgeCounts(Struct, kw_only=True):
+    """Counts of blocks. A write that gets a late outcome moves out of `writes_unknown`."""
+
+    writes_acknowledged: int = 0
+    writes_unknown: int = 0
+    writes_refused: int = 0
+    reads_judged: int = 0  # including reads_mixed
+    reads_failed: int = 0
+    reads_abandoned: int = 0
+    reads_mixed: int = 0  # legal byte-wise mixes under `regular`
+    blocks_prefilled: int = 0
+    writes_overwritten_unread: int = 0  # acknowledged, and retired before any read returned them
+    unknown_writes_applied: int = 0  # returned by a read
+    unknown_writes_not_applied: int = 0  # fenced and retired before any read returned them
+
+
+class BlockStates(Struct):
+    """Block `i` may hold `stamps[offsets[i] : offsets[i + 1]]`, in ascending order.
+
+    These are the contents that a read beginning at the judge's position may return.
+    """
+
+    addresses: Int64Array
+    # Position of the last record that concerned a write of the block or changed its legal
+    # contents, or -1. Prefill records do not count.
+    changed_positions: Int64Array
+    flags: Int64Array
+    offsets: Int64Array
+    stamps: Int64Array
+
+    def __len__(self) -> int:
+        return len(self.addresses)
+
+    def get_stamps(self, index: int) -> list[int]:
+        stamps: list[int] = self.stamps[self.offsets[index] : self.offsets[index + 1]].tolist()
+        return stamps
+
+    def select_blocks(self, indexes: Int64Array) -> "BlockStates":
+        """Return the states of the blocks at `indexes`, in that order."""
+        starts = self.offsets[indexes]
+        lengths = self.offsets[indexes + 1] - starts
+        offsets = np.concatenate((np.zeros(1, np.int64), np.cumsum(lengths)))
+        sources = np.repeat(starts - offsets[:-1], lengths) + np.arange(offsets[-1])
+        return BlockStates(
+            self.addresses[indexes],
+            self.changed_positions[indexes],
+            self.flags[indexes],
+            offsets,
+            self.stamps[sources],
+        )
+
+
+def concatenate_states(parts: list[BlockStates]) -> BlockStates:
+    empty = np.zeros(0, np.int64)
+    lengths = np.concatenate([np.zeros(1, np.int64), *(np.diff(part.offsets) for part in parts)])
+    return BlockStates(
+        np.concatenate([empty, *(part.addresses for part in parts)]),
+        np.concatenate([empty, *(part.changed_positions for part in parts)]),
+        np.concatenate([empty, *(part.flags for part in parts)]),
+        np.cumsum(lengths),
+        np.concatenate([empty, *(part.stamps for part in parts)]),
+    )
