@@ -1,0 +1,66 @@
+"""Replicas that are plain files under one directory, with the store's paths and offsets."""
+
+import errno
+import os
+from pathlib import Path
+
+from stamphunt.model.arrays import ByteArray
+from stamphunt.targets.protocol import ReplicaUnavailableError
+
+_PAGE_SIZE = 4096
+
+
+class DirectoryReplicaFile:
+    def __init__(self, path: Path) -> None:
+        self._is_direct = True
+        try:
+            self._descriptor = os.open(path, os.O_RDONLY | os.O_DIRECT)
+        except OSError as error:
+            if error.errno != errno.EINVAL:  # open(2): the file system has no O_DIRECT
+                raise
+            self._descriptor = os.open(path, os.O_RDONLY)
+            self._is_direct = False
+
+    def get_size(self) -> int:
+        return os.fstat(self._descriptor).st_size
+
+    def find_data(self, offset: int) -> tuple[int, int] | None:
+        try:
+            start = os.lseek(self._descriptor, offset, os.SEEK_DATA)
+            return start, os.lseek(self._descriptor, start, os.SEEK_HOLE)
+        except OSError as error:
+            if error.errno != errno.ENXIO:  # lseek(2): no data at or after offset
+                raise
+            return None
+
+    def read_into(self, offset: int, buffer: ByteArray) -> int:
+        if not self._is_direct:
+            os.posix_fadvise(self._descriptor, offset, len(buffer), os.POSIX_FADV_DONTNEED)
+        total = 0
+        while total < len(buffer):
+            count = os.preadv(self._descriptor, [buffer[total:].data], offset + total)
+            total += count
+            # A direct read ends unaligned only at the end of the file.
+            if count == 0 or (self._is_direct and count % _PAGE_SIZE):
+                break
+        return total
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+
+class DirectoryReplicaReader:
+    """Reads only. If `root` is absent, the storage is unavailable and no file counts as missing."""
+
+    def __init__(self, root: Path) -> None:
+        self.root = root
+
+    def open_file(self, path: str) -> DirectoryReplicaFile:
+        try:
+            return DirectoryReplicaFile(self.root / path)
+        except OSError as error:
+            if not os.path.isdir(self.root):
+                raise ReplicaUnavailableError(
+                    f"replica directory {self.root} is not available: {error.strerror}"
+                ) from error
+            raise
