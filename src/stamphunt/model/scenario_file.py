@@ -1,0 +1,63 @@
+"""Scenario files. `docs/scenarios.md` describes each key."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec import structs
+
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.scenario import Scenario, TargetSettings
+from stamphunt.model.scenario_limits import validate_scenario
+from stamphunt.model.toml_file import InvalidValueError, convert_table, prefix_errors, read_toml
+
+__all__ = ["convert_scenario", "describe_scenario", "load_scenario", "validate_scenario"]
+
+# Returns the `options_type` of the adapter with this name, or raises ConfigurationError.
+OptionsTypeGetter = Callable[[str], type[Any]]
+
+
+def load_scenario(path: Path, get_options_type: OptionsTypeGetter) -> Scenario:
+    with prefix_errors(path):
+        return convert_scenario(read_toml(path), get_options_type)
+
+
+def convert_scenario(table: dict[str, Any], get_options_type: OptionsTypeGetter) -> Scenario:
+    """Resolve and validate a scenario in the shape of its file."""
+    scenario = convert_table({key: table[key] for key in table if key != "target"}, Scenario)
+    workload = scenario.workload
+    if "host_count" not in table.get("workload", {}) and workload.client_count == 1:
+        scenario = structs.replace(scenario, workload=structs.replace(workload, host_count=1))
+    validate_scenario(scenario)
+    target = _convert_target(table.get("target", {}), get_options_type)
+    return structs.replace(scenario, target=target)
+
+
+def describe_scenario(scenario: Scenario) -> dict[str, Any]:
+    """The inverse of `convert_scenario`. Sizes are in bytes, and durations in seconds."""
+    table = msgspec.to_builtins(scenario)
+    table["target"] = {"adapter": scenario.target.adapter, **table["target"]["options"]}
+    result: dict[str, Any] = _remove_unset(table)
+    return result
+
+
+def _convert_target(table: object, get_options_type: OptionsTypeGetter) -> TargetSettings:
+    if not isinstance(table, dict):
+        raise InvalidValueError("target", table, "expected a table")
+    options = dict(table)
+    adapter = convert_table(options.pop("adapter", TargetSettings().adapter), str, "target.adapter")
+    try:
+        options_type = get_options_type(adapter)
+    except ConfigurationError as error:
+        raise InvalidValueError("target.adapter", adapter, str(error)) from error
+    resolved = convert_table(options, options_type, "target", other_keys=["adapter"])
+    return TargetSettings(adapter=adapter, options=msgspec.to_builtins(resolved))
+
+
+def _remove_unset(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {key: _remove_unset(item) for key, item in value.items() if item is not None}
+    if isinstance(value, list | tuple):
+        return [_remove_unset(item) for item in value]
+    return value
