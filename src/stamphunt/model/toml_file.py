@@ -78,6 +78,15 @@ def convert_table(
     return result
 
 
+def convert_argument(option: str, text: str, annotation: Any) -> Any:
+    """Convert a command-line value as if it were in a file, but needed no quotes."""
+    value: object = text
+    with contextlib.suppress(ValueError):
+        value = float(text)
+        value = int(text)
+    return _convert_value(value, annotation, option)
+
+
 def format_value(value: object) -> str:
     try:
         text = json.dumps(value, ensure_ascii=False, default=str)

@@ -1,0 +1,6 @@
+"""`python -m stamphunt`."""
+
+from stamphunt.cli.main import main
+
+if __name__ == "__main__":
+    main()

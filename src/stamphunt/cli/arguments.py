@@ -1,0 +1,192 @@
+"""The commands and their options. `handler` names a function that is imported only when needed."""
+
+import argparse
+from pathlib import Path
+
+_DESCRIPTION = "Hunts data corruption and replica mismatches in a replicated file store."
+_EPILOG = """\
+Start with `stamphunt run`, then try `stamphunt run --bug lost_heal`.
+
+exit codes:
+  0 pass   1 fail   2 usage or configuration error
+  3 pending or inconclusive   4 internal error"""
+_RUN_HELP = "a run's output directory"
+_LOCATION_HELP = f"{_RUN_HELP}, or a cluster file for that cluster's latest run"
+_SCENARIO_HELP = "a scenario file, or the name of a shipped scenario"
+
+
+def create_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        prog="stamphunt",
+        description=_DESCRIPTION,
+        epilog=_EPILOG,
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+        allow_abbrev=False,
+    )
+    parser.add_argument("--version", action=_VersionAction, nargs=0, help="print the version")
+    commands = _Commands(parser)
+    _add_run_commands(commands)
+    _add_history_commands(commands)
+    _add_scenario_commands(commands)
+    _add_cluster_commands(commands)
+    return parser
+
+
+class _VersionAction(argparse.Action):
+    def __call__(self, parser: argparse.ArgumentParser, *_: object, **__: object) -> None:
+        from importlib.metadata import version  # slow to import
+
+        print(f"stamphunt {version('stamphunt')}")
+        parser.exit()
+
+
+class _Commands:
+    def __init__(self, parser: argparse.ArgumentParser) -> None:
+        self._parsers = parser.add_subparsers(title="commands", metavar="COMMAND", required=True)
+
+    def add(
+        self, name: str, handler: str, summary: str, json_help: str | None = "print one JSON object"
+    ) -> argparse.ArgumentParser:
+        description = f"{summary[0].upper()}{summary[1:]}."
+        parser = self._parsers.add_parser(
+            name, help=summary, description=description, allow_abbrev=False
+        )
+        parser.set_defaults(handler=handler)
+        if json_help:
+            parser.add_argument("--json", action="store_true", help=json_help)
+        return parser
+
+
+def _parse_index(text: str) -> int:
+    if not (text.isascii() and text.isdigit() and len(text) < 20 and int(text) < 1 << 63):
+        raise argparse.ArgumentTypeError(f"{text!r} is not an integer from 0 to 2**63 - 1")
+    return int(text)
+
+
+def _add_host_config(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--host-config", type=Path, metavar="FILE", help="this machine's fault hooks"
+    )
+
+
+def _add_machine_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--cluster", type=Path, metavar="FILE", help="use the machines of this cluster file"
+    )
+    _add_host_config(parser)
+
+
+def _add_run_commands(commands: _Commands) -> None:
+    run = commands.add("run", "runs:start_run", "run a scenario, audit, and print the verdict")
+    run.add_argument(
+        "scenario", nargs="?", metavar="SCENARIO", help=f"{_SCENARIO_HELP} (default: quick)"
+    )
+    run.add_argument(
+        "--output-directory",
+        type=Path,
+        metavar="DIR",
+        help="a new or empty directory (default: a new one in ./stamphunt-runs/)",
+    )
+    run.add_argument(
+        "--bug",
+        action="append",
+        default=[],
+        metavar="NAME[=PROBABILITY]",
+        help="switch on a bug of the reference store, such as lost_heal, torn_write or "
+        "stale_replica; repeatable (default probability: one that the quick scenario detects)",
+    )
+    run.add_argument("--seed", type=_parse_index, metavar="N", help="replace the scenario's seed")
+    run.add_argument("--duration", metavar="30s", help="replace the duration of the load")
+    run.add_argument(
+        "--resume", action="store_true", help="continue the stopped run in --output-directory"
+    )
+    _add_machine_options(run)
+
+    status = commands.add("status", "status:show_status", "print the verdict so far")
+    status.add_argument("location", type=Path, metavar="DIR", help=_LOCATION_HELP)
+
+    verify = commands.add(
+        "verify", "runs:verify_store", "audit the store again against a saved run, without writing"
+    )
+    verify.add_argument("directory", type=Path, metavar="DIR", help=_RUN_HELP)
+    _add_machine_options(verify)
+
+    fault = commands.add("fault", "queries:mark_fault", "record a fault injected by another tool")
+    fault.add_argument("location", type=Path, metavar="DIR", help=_LOCATION_HELP)
+    fault.add_argument(
+        "event", choices=["begin", "end"], help="begin before the fault, end after the recovery"
+    )
+    fault.add_argument("server", metavar="SERVER", help="the server's name or index")
+
+
+def _add_history_commands(commands: _Commands) -> None:
+    explain = commands.add(
+        "explain", "queries:show_block", "print what a block may hold, and its history"
+    )
+    explain.add_argument("location", type=Path, metavar="DIR", help=_LOCATION_HELP)
+    explain.add_argument("file", metavar="FILE", help="the file as in a finding, or a name like f3")
+    explain.add_argument("block", type=_parse_index, metavar="BLOCK", help="the block's index")
+
+    check = commands.add("check", "history:check_history", "judge a history or a saved run")
+    check.add_argument(
+        "history", type=Path, metavar="HISTORY", help=f"a JSON Lines file, or {_RUN_HELP}"
+    )
+    check.add_argument(
+        "--consistency",
+        choices=["regular", "linearizable"],
+        help="(default: regular for a file, and the run's contract for a directory)",
+    )
+
+    export = commands.add(
+        "export", "history:print_history", "print the history as JSON Lines", "(the only format)"
+    )
+    export.add_argument("directory", type=Path, metavar="DIR", help=_RUN_HELP)
+
+    decode = commands.add(
+        "decode",
+        "decode:decode_file",
+        "print the stamps in any file or dumped block, with no history",
+        "print one JSON object per range",
+    )
+    decode.add_argument("file", metavar="FILE", help="any file, or - for standard input")
+    decode.add_argument("--offset", default="0", metavar="SIZE", help="start here (default: 0)")
+    decode.add_argument("--length", metavar="SIZE", help="such as 4KiB (default: to the end)")
+
+
+def _add_scenario_commands(commands: _Commands) -> None:
+    scenario = commands.add(
+        "scenario",
+        "scenarios:show_scenario",
+        "print a commented scenario",
+        "print it as JSON, with every default filled in",
+    )
+    scenario.add_argument(
+        "name",
+        nargs="?",
+        default="quick",
+        metavar="NAME",
+        help="quick (default), nightly, gluster or full-scale",
+    )
+    validate = commands.add(
+        "validate",
+        "scenarios:check_scenario",
+        "validate a scenario, and estimate its memory, disk and time",
+    )
+    validate.add_argument("scenario", metavar="SCENARIO", help=_SCENARIO_HELP)
+
+
+def _add_cluster_commands(commands: _Commands) -> None:
+    node = commands.add("node", "machines:start_node", "run one machine of a cluster", None)
+    launch = commands.add(
+        "launch", "machines:launch_cluster", "start `node` on every machine of a cluster", None
+    )
+    credentials = commands.add(
+        "credentials", "machines:create_credentials", "create a cluster's certificates and token"
+    )
+    for parser in (node, launch, credentials):
+        parser.add_argument("cluster", type=Path, metavar="CLUSTER", help="the cluster file")
+    node.add_argument("name", metavar="NAME", help="this machine's name in the cluster file")
+    _add_host_config(node)
+    node.add_argument(
+        "--stop-on-end-of-input", action="store_true", help="stop when standard input closes"
+    )

@@ -1,0 +1,61 @@
+"""The entry point. It maps every way in which a command can end to an exit code."""
+
+import ctypes
+import importlib
+import os
+import sys
+import traceback
+from collections.abc import Sequence
+from typing import NoReturn
+
+from stamphunt.cli.arguments import create_parser
+from stamphunt.cli.output import configure_streams, print_message
+from stamphunt.model.errors import ConfigurationError
+
+EXIT_USAGE_ERROR = 2
+EXIT_INTERNAL_ERROR = 4
+EXIT_INTERRUPTED = 130
+
+
+def main() -> NoReturn:
+    exit_code = EXIT_INTERNAL_ERROR
+    try:
+        _set_exit_code(EXIT_INTERNAL_ERROR)
+        # Before NumPy is imported: a run forks, which is only safe without threads.
+        os.environ["OPENBLAS_NUM_THREADS"] = "1"
+        configure_streams()
+        exit_code = run_command_line(sys.argv[1:])
+        _set_exit_code(exit_code)
+    finally:
+        sys.exit(exit_code)
+
+
+def run_command_line(argv: Sequence[str]) -> int:
+    try:
+        arguments = create_parser().parse_args(argv)
+    except SystemExit as error:
+        return EXIT_USAGE_ERROR if error.code else 0
+    try:
+        module, _, function = arguments.handler.partition(":")
+        handler = getattr(importlib.import_module(f"stamphunt.cli.{module}"), function)
+        exit_code: int = handler(arguments)
+    except ConfigurationError as error:
+        print_message(f"error: {error}")
+        return EXIT_USAGE_ERROR
+    except KeyboardInterrupt:
+        print_message("interrupted")
+        return EXIT_INTERRUPTED
+    except BaseException:  # including SystemExit from a library or an adapter
+        print_message(f"{traceback.format_exc()}internal error: stamphunt failed, with no verdict")
+        return EXIT_INTERNAL_ERROR
+    return exit_code
+
+
+def _set_exit_code(exit_code: int) -> None:
+    """Make the C library's exit() end the process with `exit_code`, whatever its argument.
+
+    OpenBLAS and LLVM call exit(1) on fatal errors, which would look like the verdict `fail`.
+    The handler that was registered last runs first.
+    """
+    libc = ctypes.CDLL(None)
+    libc["__cxa_atexit"](libc["_exit"], ctypes.c_void_p(exit_code), None)

@@ -1,0 +1,98 @@
+"""`stamphunt run` and `stamphunt verify`."""
+
+import os
+import shlex
+import shutil
+import sys
+import time
+from argparse import Namespace
+from pathlib import Path
+
+from stamphunt.cli.output import print_json, print_lines, print_message
+from stamphunt.cli.progress import show_progress
+from stamphunt.cli.scenarios import resolve_scenario
+from stamphunt.cluster.run_directory import FINDINGS_FILE, VERIFY_DIRECTORY
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.scenario import Scenario
+from stamphunt.model.verdict import EXIT_CODES, Verdict
+from stamphunt.report.finding_index import index_findings
+from stamphunt.report.finding_text import describe_finding
+from stamphunt.report.verdict_text import describe_groups, describe_verdict
+
+_RUNS_DIRECTORY = Path("stamphunt-runs")
+
+
+def start_run(arguments: Namespace) -> int:
+    scenario = _get_scenario(arguments)
+    directory = arguments.output_directory or (
+        _RUNS_DIRECTORY / f"{time.strftime('%Y%m%d-%H%M%S')}-{os.getpid()}"
+    )
+    from stamphunt.cluster.commands import run_scenario  # slow; input errors are reported first
+
+    print_message(f"output directory: {directory}")
+    with show_progress() as on_status:
+        verdict = run_scenario(
+            scenario,
+            directory,
+            resume=arguments.resume,
+            cluster_file=arguments.cluster,
+            host_config=arguments.host_config,
+            on_status=on_status,
+        )
+    return _print_result(verdict, directory, directory, arguments.json)
+
+
+def verify_store(arguments: Namespace) -> int:
+    from stamphunt.cluster.commands import verify_run
+
+    directory = arguments.directory
+    with show_progress() as on_status:
+        verdict = verify_run(
+            directory,
+            cluster_file=arguments.cluster,
+            host_config=arguments.host_config,
+            on_status=on_status,
+        )
+    return _print_result(verdict, directory, directory / VERIFY_DIRECTORY, arguments.json)
+
+
+def _get_scenario(arguments: Namespace) -> Scenario | None:
+    if not arguments.resume:
+        return resolve_scenario(
+            "quick" if arguments.scenario is None else arguments.scenario,
+            seed=arguments.seed,
+            duration=arguments.duration,
+            bugs=arguments.bug,
+        )
+    if arguments.output_directory is None:
+        raise ConfigurationError("--resume needs the --output-directory of the stopped run")
+    overrides = (arguments.scenario, arguments.seed, arguments.duration)
+    if arguments.bug or any(value is not None for value in overrides):
+        print_message(
+            "warning: --resume continues with the run's saved scenario, and ignores SCENARIO, "
+            "--bug, --seed and --duration"
+        )
+    return None
+
+
+def _print_result(verdict: Verdict, directory: Path, results: Path, as_json: bool) -> int:
+    if as_json:
+        print_json(verdict)
+        return EXIT_CODES[verdict.verdict]
+    lines, next_steps = [], [f"Report:  {results / 'report.html'}"]
+    if verdict.finding_groups:
+        lines += ["", *describe_groups(verdict.finding_groups)]
+    for finding in index_findings(results / FINDINGS_FILE, verdict.finding_groups, 1).examples:
+        lines += ["", *describe_finding(finding)]
+        command = ["explain", str(directory), finding.file, str(finding.block)]
+        next_steps.append(f"Next:    {shlex.join([*_get_program(), *command])}")
+    print_lines([*lines, "", *describe_verdict(verdict), "", *next_steps])
+    return EXIT_CODES[verdict.verdict]
+
+
+def _get_program() -> list[str]:
+    """Return a command that starts this installation, which need not be on PATH."""
+    program = Path(sys.argv[0])
+    if program.name != "stamphunt":
+        return [sys.executable, "-m", "stamphunt"]
+    return [program.name if shutil.which(program.name) == sys.argv[0] else sys.argv[0]]

@@ -1,0 +1,129 @@
+"""Finds scenarios and applies command-line overrides. `stamphunt scenario` and `validate`."""
+
+import os
+from argparse import Namespace
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+from msgspec import structs
+
+from stamphunt.cli.output import print_json, print_lines, print_message
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.scenario import Duration, Fraction, Scenario
+from stamphunt.model.scenario_file import convert_scenario, describe_scenario, load_scenario
+from stamphunt.model.scenario_limits import get_first_seconds, validate_scenario
+from stamphunt.model.toml_file import convert_argument, prefix_errors, suggest_name
+
+
+def list_shipped_scenarios() -> dict[str, Path]:
+    """A wheel has them inside the package, and a checkout has them beside `src/`."""
+    package = Path(__file__).resolve().parents[1]
+    directory = package / "scenarios"
+    if not directory.is_dir():
+        directory = package.parents[1] / "scenarios"
+    return {path.stem: path for path in sorted(directory.glob("*.toml"))}
+
+
+def find_scenario(name: str) -> Path:
+    """A shipped scenario wins over a file of the same name, which `./NAME` selects."""
+    shipped = list_shipped_scenarios()
+    if name in shipped:
+        return shipped[name]
+    if not os.path.lexists(name):
+        raise ConfigurationError(
+            f"{name}: no such file or shipped scenario; {suggest_name(name, shipped)}"
+        )
+    return Path(name)
+
+
+def resolve_scenario(
+    name: str, *, seed: int | None = None, duration: str | None = None, bugs: Sequence[str] = ()
+) -> Scenario:
+    from stamphunt.targets.registry import load_adapter
+
+    path = find_scenario(name)
+    scenario = load_scenario(path, _get_options_type)
+    if seed is not None:
+        scenario = structs.replace(scenario, seed=seed)
+    if duration is not None:
+        scenario = _replace_duration(scenario, convert_argument("--duration", duration, Duration))
+    if bugs:
+        scenario = _add_bugs(scenario, bugs)
+    with prefix_errors(path):
+        server_names = load_adapter(scenario.target.adapter).get_server_names(scenario)
+        validate_scenario(scenario, len(server_names))
+    return scenario
+
+
+def show_scenario(arguments: Namespace) -> int:
+    shipped = list_shipped_scenarios()
+    if arguments.name not in shipped:
+        raise ConfigurationError(
+            f"no scenario is named {arguments.name!r}; {suggest_name(arguments.name, shipped)}"
+        )
+    if arguments.json:
+        print_json(describe_scenario(resolve_scenario(arguments.name)))
+    else:
+        print_lines(shipped[arguments.name].read_text("utf-8").splitlines())
+    return 0
+
+
+def check_scenario(arguments: Namespace) -> int:
+    from stamphunt.cli.estimates import compute_estimates, describe_estimates
+
+    scenario = resolve_scenario(arguments.scenario)
+    estimates = compute_estimates(scenario)
+    if arguments.json:
+        print_json({"valid": True, "estimates": estimates, "scenario": describe_scenario(scenario)})
+    else:
+        print_lines([f"{arguments.scenario} is valid.", "", *describe_estimates(estimates)])
+    return 0
+
+
+def _get_options_type(adapter: str) -> type[Any]:
+    from stamphunt.targets.registry import load_adapter
+
+    return load_adapter(adapter).options_type
+
+
+def _replace_duration(scenario: Scenario, duration: float) -> Scenario:
+    if not duration:
+        raise ConfigurationError("--duration = 0: expected more than 0 s")
+    phases = [phase for phase in scenario.workload.phases if phase.at < duration]
+    faults = [
+        fault
+        for fault in scenario.faults
+        if fault.phase != "load" or get_first_seconds(fault) < duration
+    ]
+    for name, kept, listed in (
+        ("faults", faults, scenario.faults),
+        ("workload phases", phases, scenario.workload.phases),
+    ):
+        if len(kept) < len(listed):
+            print_message(
+                f"warning: --duration {duration:g}s leaves out {len(listed) - len(kept)} of the "
+                f"scenario's {len(listed)} {name}, which begin later"
+            )
+    workload = structs.replace(scenario.workload, phases=phases)
+    return structs.replace(scenario, duration=duration, faults=faults, workload=workload)
+
+
+def _add_bugs(scenario: Scenario, bugs: Sequence[str]) -> Scenario:
+    from stamphunt.filestore.bugs import DEFAULT_PROBABILITIES
+
+    table = describe_scenario(scenario)
+    if "bugs" not in table["target"]:
+        raise ConfigurationError(
+            f"--bug {bugs[0]} needs the reference store, but target.adapter = "
+            f"{scenario.target.adapter!r}"
+        )
+    defaults = {str(name): value for name, value in DEFAULT_PROBABILITIES.items()}
+    for bug in bugs:
+        name, separator, text = bug.partition("=")
+        if name not in defaults:
+            raise ConfigurationError(f"--bug {bug}: unknown bug; {suggest_name(name, defaults)}")
+        table["target"]["bugs"][name] = (
+            convert_argument(f"--bug {name}", text, Fraction) if separator else defaults[name]
+        )
+    return convert_scenario(table, _get_options_type)

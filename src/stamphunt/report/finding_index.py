@@ -1,0 +1,85 @@
+"""Picks examples from `findings.jsonl` in one pass, without holding the file in memory."""
+
+import itertools
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+from msgspec import DecodeError, Struct, json
+
+from stamphunt.model.findings import Finding, FindingGroup
+from stamphunt.report.verdict_text import sort_groups
+
+T = TypeVar("T")
+
+Cause = tuple[str, str, tuple[str, ...]]  # kind, source, wrong servers
+
+_WRONG_STATES = ("wrong", "missing", "unreadable")
+
+
+class _ReplicaHeader(Struct):
+    server: str
+    state: str
+
+
+class _FindingHeader(Struct):
+    kind: str
+    source: str
+    replicas: list[_ReplicaHeader]
+    seconds: float = 0.0
+
+
+@dataclass(frozen=True)
+class FindingIndex:
+    examples: list[Finding]
+    seconds: list[float]  # when each finding of the file was reported
+
+
+def get_cause(finding: Finding | _FindingHeader) -> Cause:
+    servers = (item.server for item in finding.replicas if item.state in _WRONG_STATES)
+    return str(finding.kind), finding.source, tuple(sorted(servers))
+
+
+def get_group_cause(group: FindingGroup) -> Cause:
+    return str(group.kind), group.source, tuple(sorted(group.servers))
+
+
+def read_json_lines(path: Path, value_type: type[T]) -> Iterator[tuple[int, T]]:
+    """Yield (byte offset, value). A line that a crash left incomplete is skipped."""
+    decoder, offset = json.Decoder(value_type), 0
+    if not path.exists():
+        return
+    with path.open("rb", buffering=1 << 20) as stream:
+        for line in stream:
+            try:
+                yield offset, decoder.decode(line)
+            except DecodeError:
+                pass
+            finally:
+                offset += len(line)
+
+
+def index_findings(path: Path, groups: Sequence[FindingGroup], limit: int) -> FindingIndex:
+    """Take up to `limit` examples: one of each kind, then from each cause in turn."""
+    offsets: dict[Cause, list[int]] = {get_group_cause(group): [] for group in sort_groups(groups)}
+    seconds = []
+    for offset, header in read_json_lines(path, _FindingHeader):
+        offsets.setdefault(get_cause(header), []).append(offset)
+        seconds.append(header.seconds)
+    first_by_kind: dict[str, int] = {}
+    for cause, cause_offsets in offsets.items():
+        if cause_offsets:
+            first_by_kind.setdefault(cause[0], cause_offsets[0])
+    rounds = itertools.zip_longest(*(items[:limit] for items in offsets.values()))
+    others = (offset for offset in itertools.chain.from_iterable(rounds) if offset is not None)
+    selected = set(list(dict.fromkeys([*first_by_kind.values(), *others]))[:limit])
+    if not selected:
+        return FindingIndex([], seconds)
+    examples = []
+    with path.open("rb") as stream:
+        for offset in itertools.chain.from_iterable(offsets.values()):
+            if offset in selected:
+                stream.seek(offset)
+                examples.append(json.decode(stream.readline(), type=Finding))
+    return FindingIndex(examples, seconds)

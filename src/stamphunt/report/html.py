@@ -1,0 +1,76 @@
+"""`report.html`: one file with no script and no external resource, and of bounded size."""
+
+import json
+import shlex
+from collections.abc import Iterable
+
+from jinja2 import Environment, PackageLoader, StrictUndefined
+from markupsafe import Markup
+
+from stamphunt.model.run import RunSpec
+from stamphunt.model.units import format_duration, format_size
+from stamphunt.model.verdict import Sample, Verdict
+from stamphunt.report import finding_text, finding_view, timeline_chart, verdict_text
+from stamphunt.report.finding_index import Cause, FindingIndex, get_cause, get_group_cause
+from stamphunt.report.printable import make_printable, shorten_text
+
+_MAX_TEXT_LENGTH = 2000
+_MAX_SCENARIO_LINES = 1000
+
+
+def render_report(
+    spec: RunSpec, verdict: Verdict, index: FindingIndex, samples: Iterable[Sample]
+) -> str:
+    first_examples: dict[Cause, int] = {}
+    for number, finding in enumerate(index.examples, 1):
+        first_examples.setdefault(get_cause(finding), number)
+    scenario_lines = json.dumps(verdict.scenario, indent=2, ensure_ascii=False).split("\n")
+    template = _create_environment().get_template("report.html")
+    return template.render(
+        spec=spec,
+        verdict=verdict,
+        groups=[
+            (group, first_examples.get(get_group_cause(group)))
+            for group in verdict_text.sort_groups(verdict.finding_groups)
+        ],
+        views=[finding_view.build_finding_view(spec.layout, item) for item in index.examples],
+        detailed_count=len(index.seconds),
+        chart=timeline_chart.build_timeline(verdict, samples, index.seconds),
+        faults=sorted(verdict.faults, key=lambda event: (not event.error, event.planned)),
+        audited=sorted(verdict.coverage.audited_bytes_by_server.items(), key=lambda item: item[1]),
+        scenario_lines=verdict_text.limit_lines(scenario_lines, _MAX_SCENARIO_LINES),
+    )
+
+
+def _create_environment() -> Environment:
+    environment = Environment(
+        loader=PackageLoader("stamphunt.report"),
+        autoescape=True,
+        finalize=_finalize_value,
+        undefined=StrictUndefined,
+        trim_blocks=True,
+        lstrip_blocks=True,
+    )
+    environment.filters.update(
+        count=verdict_text.format_count,
+        duration=format_duration,
+        number="{:,}".format,
+        percent=verdict_text.format_fraction,
+        quote=shlex.quote,
+        shorten=shorten_text,
+        size=format_size,
+    )
+    environment.globals.update(
+        finding_text=finding_text,
+        verdict_text=verdict_text,
+        DIAGRAM_WIDTH=finding_view.DIAGRAM_WIDTH,
+        PLOT_HEIGHT=timeline_chart.PLOT_HEIGHT,
+        PLOT_WIDTH=timeline_chart.PLOT_WIDTH,
+    )
+    return environment
+
+
+def _finalize_value(value: object) -> object:
+    if isinstance(value, str) and not isinstance(value, Markup):
+        return make_printable(shorten_text(value, _MAX_TEXT_LENGTH))
+    return round(value, 3) if isinstance(value, float) else value

@@ -1,0 +1,74 @@
+"""`junit.xml`: one test case for the verdict, and one for each kind of finding."""
+
+from collections.abc import Iterable, Sequence
+from xml.etree import ElementTree
+from xml.etree.ElementTree import Element, SubElement
+
+from stamphunt.model.findings import Finding, FindingKind
+from stamphunt.model.verdict import Verdict
+from stamphunt.report.finding_text import describe_finding
+from stamphunt.report.printable import make_printable, shorten_text
+from stamphunt.report.verdict_text import describe_groups, describe_verdict
+
+_MAX_EXAMPLES = 3
+_MAX_LINE_LENGTH = 2000
+
+
+def render_junit(verdict: Verdict, examples: Sequence[Finding]) -> bytes:
+    """Every verdict but `pass` has a failure or an error, so that a CI server blocks on it."""
+    root = Element("testsuites", name="stamphunt")
+    suite = SubElement(root, "testsuite", name="stamphunt")
+    properties = SubElement(suite, "properties")
+    for name in ("format_version", "verdict", "run_id", "seed", "finding_count"):
+        SubElement(properties, "property", name=name, value=str(getattr(verdict, name)))
+    seconds = f"{verdict.seconds:.3f}"
+    case = SubElement(suite, "testcase", classname="stamphunt", name="verdict", time=seconds)
+    if verdict.verdict == "pass":
+        SubElement(case, "system-out").text = _join_lines(describe_verdict(verdict))
+    else:
+        tag = "failure" if verdict.verdict == "fail" else "error"
+        message = ": ".join([verdict.verdict, *verdict.reasons[:1]])
+        _add_result(case, tag, message, describe_verdict(verdict))
+    for kind in FindingKind:
+        _add_kind(suite, verdict, kind, [item for item in examples if item.kind == kind])
+    tags = {"tests": "testcase", "failures": "failure", "errors": "error", "skipped": "skipped"}
+    for element in (root, suite):
+        element.set("time", seconds)
+        for attribute, tag in tags.items():
+            element.set(attribute, str(len(list(suite.iter(tag)))))
+    ElementTree.indent(root)
+    document: bytes = ElementTree.tostring(root, "utf-8", xml_declaration=True)
+    return document + b"\n"
+
+
+def _add_kind(
+    suite: Element, verdict: Verdict, kind: FindingKind, examples: Sequence[Finding]
+) -> None:
+    case = SubElement(suite, "testcase", classname="stamphunt.findings", name=f"no_{kind}")
+    groups = [group for group in verdict.finding_groups if group.kind == kind]
+    if not groups:
+        is_complete = verdict.verdict == "pass" or (
+            verdict.verdict == "fail"
+            and verdict.phase == "done"
+            and not verdict.counts.replica_blocks_pending
+        )
+        if not is_complete:
+            _add_result(case, "skipped", "none found, but the check is incomplete", [])
+        return
+    lines = describe_groups(groups)
+    for finding in examples[:_MAX_EXAMPLES]:
+        lines += ["", *describe_finding(finding)]
+    message = f"{sum(group.count for group in groups):,} {kind}"
+    if all(group.waiver is not None for group in groups):
+        _add_result(case, "skipped", f"{message}, waived: {groups[0].waiver}", lines)
+    else:
+        _add_result(case, "failure", message, lines)
+
+
+def _add_result(case: Element, tag: str, message: str, lines: Iterable[str]) -> None:
+    SubElement(case, tag, message=_join_lines([message])).text = _join_lines(lines)
+
+
+def _join_lines(lines: Iterable[str]) -> str:
+    """XML 1.0 cannot represent most control characters."""
+    return "\n".join(make_printable(shorten_text(line, _MAX_LINE_LENGTH)) for line in lines)

@@ -1,0 +1,129 @@
+"""A verdict as lines of plain text. Callers escape them for their medium."""
+
+from collections.abc import Sequence
+
+from stamphunt.model.findings import FindingGroup
+from stamphunt.model.timeline import FaultEvent
+from stamphunt.model.units import format_duration
+from stamphunt.model.verdict import Counts, Verdict
+
+CHECKER_LIMIT_WARNING = "the checker, not the store, limits the load"
+SOURCE_NAMES = {"read": "a client read", "audit": "the replica audit", "read_back": "the read-back"}
+
+_MAX_LIST_LINES = 12
+
+
+def join_limited(items: Sequence[str], limit: int) -> str:
+    rest = f" and {len(items) - limit:,} more" if len(items) > limit else ""
+    return ", ".join(items[:limit]) + rest
+
+
+def limit_lines(lines: Sequence[str], limit: int = _MAX_LIST_LINES) -> list[str]:
+    rest = [f"  ... and {len(lines) - limit:,} more"] if len(lines) > limit else []
+    return [*lines[:limit], *rest]
+
+
+def format_count(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'' if count == 1 else 's'}"
+
+
+def format_fraction(fraction: float) -> str:
+    """Round down, so that "100.0%" means all."""
+    return f"{int(fraction * 1000 + 1e-9) / 10:.1f}%"
+
+
+def describe_group(group: FindingGroup) -> str:
+    servers = f" on {join_limited(group.servers, 4)}" if group.servers else ""
+    waiver = "" if group.waiver is None else f" (waived: {group.waiver})"
+    return (
+        f"{group.count:,} {group.kind}{servers} in {format_count(group.file_count, 'file')}, "
+        f"found by {SOURCE_NAMES[group.source]}{waiver}"
+    )
+
+
+def sort_groups(groups: Sequence[FindingGroup]) -> list[FindingGroup]:
+    """Put the largest first, and the waived ones last."""
+    return sorted(groups, key=lambda group: (group.waiver is not None, -group.count))
+
+
+def describe_groups(groups: Sequence[FindingGroup]) -> list[str]:
+    lines = [f"  {describe_group(group)}" for group in sort_groups(groups)]
+    return ["Findings by cause:", *limit_lines(lines)]
+
+
+def describe_fault(event: FaultEvent) -> str:
+    begin = format_duration(event.begin_seconds)
+    period = (
+        f"since {begin}"
+        if event.end_seconds is None
+        else f"from {begin} to {format_duration(event.end_seconds)}"
+    )
+    notes = ("" if event.planned else ", unplanned") + (
+        f", failed: {event.error}" if event.error else ""
+    )
+    return f"{event.action} on {event.node} {period}{notes}"
+
+
+def describe_phase(status: Verdict) -> str:
+    text = status.phase.replace("_", " ")
+    if status.phase not in ("starting", "drain", "done"):
+        text += f" {status.phase_fraction:.0%}"
+    if status.phase_seconds_left is not None and status.phase != "done":
+        text += f", {format_duration(round(status.phase_seconds_left))} left"
+    return text
+
+
+def describe_progress(status: Verdict) -> str:
+    parts = [describe_phase(status)]
+    if status.phase == "load" and (sample := status.sample):
+        parts += [
+            f"{sample.block_writes_per_second:,.0f} of "
+            f"{sample.offered_block_writes_per_second:,.0f} block writes/s",
+            f"judge lag {sample.judge_lag_ms:,.0f} ms",
+        ]
+    if status.phase in ("heal_window", "final_audit"):
+        parts.append(f"{status.counts.replica_blocks_verified:,} replica blocks verified")
+    if active := [f"{e.action} {e.node}" for e in status.faults if e.end_seconds is None]:
+        parts.append(f"faults: {join_limited(active, 4)}")
+    return " | ".join([*parts, format_count(status.finding_count, "finding")])
+
+
+def list_warnings(status: Verdict) -> list[str]:
+    is_limited = status.phase == "load" and status.sample and status.sample.checker_limits_load
+    return [*([CHECKER_LIMIT_WARNING] if is_limited else []), *status.warnings]
+
+
+def describe_writes(counts: Counts) -> str:
+    return (
+        f"{counts.block_writes_acknowledged:,} acknowledged, "
+        f"{counts.block_writes_unknown:,} unknown, {counts.block_writes_refused:,} refused"
+    )
+
+
+def describe_verdict(verdict: Verdict) -> list[str]:
+    counts, coverage = verdict.counts, verdict.coverage
+    waived = f", {verdict.waived_finding_count:,} waived" if verdict.waived_finding_count else ""
+    rows = {
+        "Findings": f"{verdict.finding_count:,}{waived}",
+        "Block writes": describe_writes(counts),
+        "Block reads": f"{counts.block_reads_judged:,} judged, {counts.block_reads_failed:,} "
+        f"failed, {counts.block_reads_abandoned:,} abandoned",
+        "Replica blocks": f"{counts.replica_blocks_verified:,} verified, "
+        f"{counts.replica_blocks_pending:,} pending",
+        "Coverage": f"{format_fraction(coverage.checked_write_fraction)} of the acknowledged "
+        "writes were checked before an overwrite",
+        "Faults": f"{len(verdict.faults):,} recorded, {coverage.faults_with_effect:,} hit servers "
+        f"under writes, {counts.faults_healed:,} healed; "
+        f"heal window {format_duration(verdict.heal_window_seconds)}",
+        "Run": f"{verdict.run_id}, seed {verdict.seed}, {format_duration(verdict.seconds)}",
+    }
+    return [
+        *describe_outcome(verdict.verdict, verdict.reasons),
+        "",
+        *(f"{label:<16}{text}" for label, text in rows.items()),
+        *limit_lines([f"{'Warning':<16}{text}" for text in list_warnings(verdict)]),
+    ]
+
+
+def describe_outcome(outcome: str, reasons: Sequence[str]) -> list[str]:
+    return [f"Verdict: {outcome}", *limit_lines([f"  {reason}" for reason in reasons])]
