@@ -25,6 +25,8 @@ class FindingKind(StrEnum):
 
 FindingSource = Literal["read", "audit", "read_back"]
 
+WRONG_REPLICA_STATES = ("wrong", "missing", "unreadable")
+
 
 class Stamp(Struct, frozen=True):
     """Writer 0 with sequence 0 is zeros. Writer 1 is the prefill."""

@@ -8,14 +8,12 @@ from typing import TypeVar
 
 from msgspec import DecodeError, Struct, json
 
-from stamphunt.model.findings import Finding, FindingGroup
+from stamphunt.model.findings import WRONG_REPLICA_STATES, Finding, FindingGroup
 from stamphunt.report.verdict_text import sort_groups
 
 T = TypeVar("T")
 
 Cause = tuple[str, str, tuple[str, ...]]  # kind, source, wrong servers
-
-_WRONG_STATES = ("wrong", "missing", "unreadable")
 
 
 class _ReplicaHeader(Struct):
@@ -37,7 +35,7 @@ class FindingIndex:
 
 
 def get_cause(finding: Finding | _FindingHeader) -> Cause:
-    servers = (item.server for item in finding.replicas if item.state in _WRONG_STATES)
+    servers = (item.server for item in finding.replicas if item.state in WRONG_REPLICA_STATES)
     return str(finding.kind), finding.source, tuple(sorted(servers))
 
 

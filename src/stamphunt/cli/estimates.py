@@ -1,0 +1,111 @@
+"""Rough estimates of what a scenario needs. `journal/scenario-estimates.md` has the constants."""
+
+from msgspec import Struct
+
+from stamphunt.cluster.plan import plan_layout, resolve_contract
+from stamphunt.model.records import RECORD_SIZE
+from stamphunt.model.scenario import MIB, Phase, Scenario
+from stamphunt.model.scenario_limits import count_scheduled_faults
+from stamphunt.model.units import format_duration, format_size
+from stamphunt.targets.registry import load_adapter
+
+_SHARED_MEMORY = 250 * MIB
+_PROCESS_MEMORY = 12 * MIB
+_MAX_HISTORY_NODE_MEMORY = 1024 * MIB
+_INDEX_BYTES_PER_BLOCK = 64
+_HISTORY_COPY_COUNT = 4  # three in the journal, and one in the output directory
+_STARTUP_SECONDS = 3.0
+_DISK_BYTES_PER_SECOND = 200 * MIB
+_UNTHROTTLED_BLOCK_WRITES_PER_SECOND = 20_000
+
+
+class Estimates(Struct, kw_only=True):
+    """Totals over all machines."""
+
+    process_count: int
+    block_write_count: int
+    is_unthrottled: bool
+    fault_count: int
+    memory_bytes: int
+    history_disk_bytes: int
+    store_disk_bytes: int
+    load_seconds: float
+    heal_window_seconds: float
+    seconds_on_one_machine: float
+    seconds_on_cluster: float
+
+
+def compute_estimates(scenario: Scenario) -> Estimates:
+    workload, layout = scenario.workload, plan_layout(scenario)
+    contract, adapter = resolve_contract(scenario), load_adapter(scenario.target.adapter)
+    server_count = len(adapter.get_server_names(scenario))
+    node_counts = {"server": server_count, "client": workload.host_count}
+    process_count = (
+        3  # the agent, the metadata store and the coordinator
+        + server_count
+        + 2 * (scenario.checker.node_count + workload.host_count)
+        + workload.client_count
+        + sum(node_counts.get(service.role, 1) for service in adapter.services)
+    )
+    block_writes, record_count = _estimate_load(scenario)
+    prefill_blocks = layout.file_count * layout.prefill_blocks
+    total_blocks = layout.file_count * layout.file_blocks
+    index_bytes = _INDEX_BYTES_PER_BLOCK * min(total_blocks, block_writes)
+    new_blocks = min(total_blocks - prefill_blocks, block_writes * (1 - workload.prefill_fraction))
+    prefill_bytes = prefill_blocks * layout.block_size * contract.replica_count
+    store_bytes = prefill_bytes + new_blocks * layout.block_size * contract.replica_count
+    # The prefill writes, the final audit reads every replica, and the read-back reads one.
+    disk_bytes = prefill_bytes + store_bytes * (1 + 1 / contract.replica_count)
+    disk_seconds = disk_bytes / _DISK_BYTES_PER_SECOND
+    heal_window = max([contract.heal_window, *(item.heal_window or 0 for item in scenario.faults)])
+    fixed_seconds = _STARTUP_SECONDS + scenario.duration + heal_window
+    history_memory = min(index_bytes, _MAX_HISTORY_NODE_MEMORY * scenario.checker.node_count)
+    return Estimates(
+        process_count=process_count,
+        block_write_count=round(block_writes),
+        is_unthrottled=not workload.block_writes_per_second,
+        fault_count=count_scheduled_faults(scenario),
+        memory_bytes=round(_SHARED_MEMORY + process_count * _PROCESS_MEMORY + history_memory),
+        history_disk_bytes=round(record_count * RECORD_SIZE * _HISTORY_COPY_COUNT + index_bytes),
+        store_disk_bytes=round(store_bytes),
+        load_seconds=scenario.duration,
+        heal_window_seconds=heal_window,
+        seconds_on_one_machine=round(fixed_seconds + disk_seconds),
+        seconds_on_cluster=round(fixed_seconds + disk_seconds / max(1, server_count)),
+    )
+
+
+def _estimate_load(scenario: Scenario) -> tuple[float, float]:
+    """Return the number of block writes, and of journal records."""
+    workload = scenario.workload
+    phases = [Phase(), *workload.phases]
+    ends = [*(phase.at for phase in workload.phases), scenario.duration]
+    seconds = sum(
+        (end - phase.at) * phase.rate_multiplier for phase, end in zip(phases, ends, strict=True)
+    )
+    blocks = seconds * (workload.block_writes_per_second or _UNTHROTTLED_BLOCK_WRITES_PER_SECOND)
+    requests = blocks / (sum(workload.write_blocks) / 2)
+    records_per_read = 1 + sum(workload.read_blocks) / 2  # at most one result per block
+    if workload.read_fraction == 1:
+        return 0, requests * records_per_read
+    reads = requests * workload.read_fraction / (1 - workload.read_fraction)
+    return blocks, 2 * requests + reads * records_per_read
+
+
+def describe_estimates(estimates: Estimates) -> list[str]:
+    assumption = f", if the store takes {_UNTHROTTLED_BLOCK_WRITES_PER_SECOND:,}/s"
+    rows = {
+        "Block writes": f"{estimates.block_write_count:,}"
+        + (assumption if estimates.is_unthrottled else ""),
+        "Faults": f"{estimates.fault_count:,}",
+        "Processes": f"{estimates.process_count:,}",
+        "Memory": format_size(estimates.memory_bytes),
+        "History disk": f"{format_size(estimates.history_disk_bytes)} before compression",
+        "Store disk": f"{format_size(estimates.store_disk_bytes)} with all replicas",
+        "Time": f"{format_duration(estimates.seconds_on_one_machine)} on one machine, "
+        f"{format_duration(estimates.seconds_on_cluster)} with one disk per server",
+        "": f"(load {format_duration(estimates.load_seconds)}, heal window "
+        f"{format_duration(estimates.heal_window_seconds)}, prefill and audit at "
+        f"{format_size(_DISK_BYTES_PER_SECOND)}/s per disk)",
+    }
+    return ["Estimates, over all machines:", *(f"  {key:<14}{text}" for key, text in rows.items())]

@@ -1,0 +1,76 @@
+"""`stamphunt check` and `stamphunt export`."""
+
+import sys
+from argparse import Namespace
+
+from stamphunt.cli.output import print_json, print_lines, stop_on_closed_pipe
+from stamphunt.model.check_result import CheckResult, HistoryFinding
+from stamphunt.model.findings import Finding
+from stamphunt.model.toml_file import format_value
+from stamphunt.model.verdict import EXIT_CODES
+from stamphunt.report.finding_text import describe_finding
+from stamphunt.report.verdict_text import describe_outcome, format_count, join_limited
+
+_MAX_LISTED_FINDINGS = 10
+_MAX_EXPECTED_VALUES = 6
+
+
+def check_history(arguments: Namespace) -> int:
+    if arguments.history.is_dir():
+        from stamphunt.history.saved import check_saved_run
+
+        result = check_saved_run(arguments.history, arguments.consistency)
+    else:
+        from stamphunt.history.jsonl import check_history_file
+
+        result = check_history_file(arguments.history, arguments.consistency or "regular")
+    if arguments.json:
+        print_json(result)
+    else:
+        print_lines(describe_result(result))
+    return EXIT_CODES[result.verdict]
+
+
+def print_history(arguments: Namespace) -> int:
+    from stamphunt.history.saved import export_history
+
+    with stop_on_closed_pipe():
+        export_history(arguments.directory, sys.stdout.buffer)
+    return 0
+
+
+def describe_result(result: CheckResult) -> list[str]:
+    """Show the first finding in full, and the headings of the next few."""
+    blocks = [_describe_finding(item) for item in result.findings[:_MAX_LISTED_FINDINGS]]
+    lines = [*blocks[0], ""] if blocks else []
+    if len(blocks) > 1:
+        lines += [block[0] for block in blocks[1:]]
+        if result.finding_count > len(blocks):
+            lines.append(f"... and {result.finding_count - len(blocks):,} more; see --json")
+        lines.append("")
+    return [
+        *lines,
+        *describe_outcome(result.verdict, result.reasons),
+        f"{format_count(result.operation_count, 'block operation')} judged as "
+        f"{result.consistency}, {format_count(result.finding_count, 'finding')}",
+    ]
+
+
+def _describe_finding(finding: Finding | HistoryFinding) -> list[str]:
+    if isinstance(finding, Finding):
+        return describe_finding(finding)
+    expected = [format_value(value) for value in finding.expected_values]
+    lines = [
+        f"{finding.kind} in {finding.file}, block {finding.block}, at line {finding.line}",
+        f"  {finding.summary}",
+        f"  Expected  {join_limited(expected, _MAX_EXPECTED_VALUES)}",
+        f"  Found     {format_value(finding.found_value)}",
+    ]
+    for index, item in enumerate(finding.operations):
+        fence = f", fenced at line {item.fence_line}" if item.fence_line else ""
+        lines.append(
+            f"  {'' if index else 'History':<10}lines {item.invoke_line}-"
+            f"{item.completion_line or ''}: process {item.process} {item.f} "
+            f"{format_value(item.value)}: {item.outcome}{fence}"
+        )
+    return lines

@@ -1,0 +1,49 @@
+"""`stamphunt explain` and `stamphunt fault`."""
+
+from argparse import Namespace
+
+from stamphunt.cli.output import print_json, print_lines
+from stamphunt.cluster.queries import explain_block, record_fault
+from stamphunt.model.explanation import BlockExplanation
+from stamphunt.report.finding_text import format_stamps, list_operations
+from stamphunt.report.verdict_text import describe_fault
+
+
+def show_block(arguments: Namespace) -> int:
+    explanation = explain_block(arguments.location, arguments.file, arguments.block)
+    if arguments.json:
+        print_json(explanation)
+    else:
+        print_lines(describe_explanation(explanation))
+    return 0
+
+
+def mark_fault(arguments: Namespace) -> int:
+    event = record_fault(arguments.location, arguments.event == "begin", arguments.server)
+    if arguments.json:
+        print_json(event)
+    else:
+        print_lines([f"Recorded: {describe_fault(event)}"])
+    return 0
+
+
+def describe_explanation(explanation: BlockExplanation) -> list[str]:
+    notes = {
+        "A write to the block is running.": explanation.has_open_write,
+        "A write with an unknown outcome may still land.": explanation.has_unfenced_unknown_write,
+        "History was lost, so other contents may be legal too.": explanation.history_lost,
+    }
+    lines = [
+        f"{explanation.file}, block {explanation.block}, "
+        f"at position {explanation.position} of shard {explanation.shard}",
+        f"May hold: {format_stamps(explanation.legal_stamps)}",
+        *(note for note, applies in notes.items() if applies),
+        "",
+    ]
+    if not explanation.operations:
+        return [*lines, "No client has written or read this block."]
+    return [
+        *lines,
+        "Latest operations, as [begin, end] journal positions; w7#41 is request 41 of writer 7:",
+        *(f"  {line}" for line in list_operations(explanation.operations)),
+    ]
