@@ -150,6 +150,18 @@ class Target(ABC):
     def open_replica(self, server_index: int) -> ReplicaReader:
         """Return the reader of a server's replicas. Runs on that server."""
 
+    @classmethod
+    def get_distinct_client_count(cls, scenario: Scenario) -> int:
+        """Return N such that clients 0 to N - 1 cover every route to the store, such as mounts."""
+        return scenario.workload.host_count
+
+    async def check_client(self, client_index: int) -> str:
+        """Check the client's route to the files for the preflight, and return its description."""
+        return f"client {client_index}"
+
+    async def remove_files(self) -> None:
+        """Remove what `create_files` created. Called only after a failed preflight."""
+
     async def fence_session(self, session_id: int) -> bool:
         """Like `Session.fence_write`, for every write of a session whose process is dead."""
         return False

@@ -1,0 +1,221 @@
+"""The agent's side: runs each fault from begin to undo on its own timer.
+
+The coordinator may therefore be the victim, or be cut off. Each fault has a file, written before
+the fault is applied, so that an order is never carried out twice and a crash can be undone.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+from dataclasses import dataclass, field
+
+from msgspec import DecodeError, Struct, json, structs
+
+from stamphunt.faults import partition
+from stamphunt.faults.host_config import HostConfig
+from stamphunt.faults.node import NodeFaults
+from stamphunt.faults.protocol import (
+    POLL_SECONDS,
+    RUN_FAULT,
+    FaultError,
+    FaultOrder,
+    FaultState,
+    FaultStatus,
+    ProcessControl,
+)
+from stamphunt.faults.validation import list_local_nodes
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.disk import replace_file
+from stamphunt.transport.method import RemoteError
+
+logger = logging.getLogger(__name__)
+
+_REFILL_INTERVAL_SECONDS = 0.25
+_UNDO_RETRY_DELAYS_SECONDS = (0.5, 1.0, 2.0, 4.0)
+
+
+class _Record(Struct):
+    order: FaultOrder
+    table: str  # the nftables table, if the fault is a partition
+    status: FaultStatus = FaultStatus()
+
+
+@dataclass
+class _Fault:
+    record: _Record
+    changed: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class FaultExecutor:
+    def __init__(
+        self,
+        context: NodeContext,
+        host_config: HostConfig,
+        processes: ProcessControl,
+        has_services: bool,
+    ) -> None:
+        self._spec = context.spec
+        self._directory = context.safe_directory / "faults"
+        self._table_prefix = partition.get_table_prefix(context.spec.endpoints[context.name])
+        self._nodes = {
+            node: NodeFaults(context, *node, host_config, processes, has_services)
+            for node in list_local_nodes(context.spec, context.index)
+        }
+        self._faults: dict[str, _Fault] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._start_task: asyncio.Task[None] | None = None
+        self._closing = asyncio.Event()
+        context.network.register(RUN_FAULT, lambda request, _: self._handle_order(*request))
+        context.metrics.add_gauge(
+            "active_faults", "Faults in effect on this machine", lambda: len(self._tasks)
+        )
+
+    async def start(self) -> None:
+        """Mount the nodes' file systems, and undo what a crashed agent left."""
+        self._start_task = asyncio.create_task(self._recover_machine())
+        try:
+            await asyncio.shield(self._start_task)
+        except (FaultError, OSError, DecodeError) as error:
+            raise ConfigurationError(f"cannot prepare the nodes for faults: {error}") from error
+
+    async def close(self) -> None:
+        """Undo every fault, and unmount. The machine's processes should be dead."""
+        self._closing.set()
+        await asyncio.gather(*filter(None, [self._start_task]), return_exceptions=True)
+        stuck = [fault for fault in self._faults.values() if fault.record.status.state == "stuck"]
+        for error in (
+            *await asyncio.gather(
+                *self._tasks, *map(self._undo_fault, stuck), return_exceptions=True
+            ),
+            *await asyncio.gather(
+                *(asyncio.to_thread(node.release_disk) for node in self._nodes.values()),
+                return_exceptions=True,
+            ),
+        ):
+            if error is not None:
+                logger.error("cleanup failed: %s", error)
+
+    async def _recover_machine(self) -> None:
+        for error in await asyncio.gather(
+            *(asyncio.to_thread(node.prepare_disk) for node in self._nodes.values()),
+            return_exceptions=True,  # so that no mount is still in progress during `close`
+        ):
+            if error is not None:
+                raise error
+        with contextlib.suppress(FaultError):  # without nftables or root there can be no table
+            if not partition.is_local_run(self._spec):
+                await asyncio.to_thread(partition.delete_tables, self._table_prefix)
+        unfinished: dict[NodeFaults, list[_Fault]] = {}
+        for path in self._directory.glob("*.json"):
+            record = json.decode(path.read_bytes(), type=_Record)
+            fault = self._faults[record.order.id] = _Fault(record)
+            if record.status.state != "ended":
+                unfinished.setdefault(self._get_node(record.order), []).append(fault)
+        for node, faults in unfinished.items():
+            records = [fault.record for fault in faults]
+            is_wipe_unfinished = any(
+                (record.order.settings.action, record.status.state) == ("wipe_disk", "applying")
+                for record in records
+            )
+            orders = [record.order for record in records]
+            await asyncio.to_thread(node.adopt_faults, orders, is_wipe_unfinished)
+        await asyncio.gather(
+            *(self._undo_fault(fault) for faults in unfinished.values() for fault in faults)
+        )
+
+    def _get_node(self, order: FaultOrder) -> NodeFaults:
+        return self._nodes[order.settings.role, order.index]
+
+    async def _handle_order(self, order: FaultOrder, known: FaultStatus) -> FaultStatus:
+        if order.id not in self._faults:
+            if self._closing.is_set() or not (self._start_task and self._start_task.done()):
+                raise RemoteError("the agent is starting or stopping")
+            self._check_order(order)
+            table = self._table_prefix + order.id.replace("-", "_")
+            self._faults[order.id] = _Fault(_Record(order, table))
+            task = asyncio.create_task(self._run_fault(self._faults[order.id]))
+            self._tasks.add(task)
+            task.add_done_callback(self._tasks.discard)
+        fault = self._faults[order.id]
+        if fault.record.status == known:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(fault.changed.wait(), POLL_SECONDS)
+        return fault.record.status
+
+    def _check_order(self, order: FaultOrder) -> None:
+        """Accept only what `check_faults` has covered."""
+        if (order.settings.role, order.index) not in self._nodes:
+            raise RemoteError(f"{order.settings.role} {order.index} is not on this machine")
+        if order.settings not in self._spec.scenario.faults:
+            raise RemoteError(f"fault {order.id} is not in the scenario")
+
+    async def _run_fault(self, fault: _Fault) -> None:
+        order = fault.record.order
+        node = self._get_node(order)
+        try:
+            await self._save_record(fault.record)
+            await node.apply_fault(order, fault.record.table)
+        except Exception as error:
+            await self._set_status(fault, "applying", error)
+        else:
+            fault.record.status = FaultStatus(confirmed=True)
+            await self._set_status(fault, "active")
+            await self._wait_for_end(order)
+        await self._undo_fault(fault)
+
+    async def _wait_for_end(self, order: FaultOrder) -> None:
+        loop = asyncio.get_running_loop()
+        settings = order.settings
+        deadline = loop.time() + (math.inf if settings.duration == "forever" else settings.duration)
+        while (seconds_left := deadline - loop.time()) > 0:
+            if await self._wait_for_close(min(seconds_left, _REFILL_INTERVAL_SECONDS)):
+                return
+            if settings.action == "fill_disk":
+                await self._get_node(order).refill_disk()
+
+    async def _undo_fault(self, fault: _Fault) -> None:
+        order = fault.record.order
+        for delay in (*_UNDO_RETRY_DELAYS_SECONDS, None):
+            try:
+                await self._get_node(order).undo_fault(order, fault.record.table)
+            except Exception as error:
+                if delay is None:
+                    await self._set_status(fault, "stuck", error)
+                else:
+                    await asyncio.sleep(0 if self._closing.is_set() else delay)
+            else:
+                await self._set_status(fault, "ended")
+                return
+
+    async def _wait_for_close(self, timeout_seconds: float) -> bool:
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._closing.wait(), timeout_seconds)
+        return self._closing.is_set()
+
+    async def _set_status(
+        self, fault: _Fault, state: FaultState, error: Exception | None = None
+    ) -> None:
+        order, status = fault.record.order, fault.record.status
+        text = status.error
+        if error is not None and str(error) not in text:
+            text = "; ".join(filter(None, [text, str(error) or repr(error)]))
+        logger.log(
+            logging.INFO if error is None else logging.ERROR,
+            "fault %s (%s on %s %d) is %s %s",
+            *(order.id, order.settings.action, order.settings.role, order.index, state, text),
+            exc_info=None if isinstance(error, FaultError | OSError) else error,
+        )
+        fault.record.status = structs.replace(status, state=state, error=text)
+        fault.changed.set()
+        fault.changed.clear()
+        try:
+            await self._save_record(fault.record)
+        except OSError as save_error:  # the older record only makes a resume undo the fault again
+            logger.warning("cannot save the status of fault %s: %s", order.id, save_error)
+
+    async def _save_record(self, record: _Record) -> None:
+        self._directory.mkdir(exist_ok=True)
+        path = self._directory / f"{record.order.id}.json"
+        await asyncio.to_thread(replace_file, path, json.encode(record))

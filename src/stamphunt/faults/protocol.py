@@ -1,0 +1,60 @@
+"""What the coordinator asks of an agent, and what the agent asks of its processes."""
+
+from collections.abc import Sequence
+from typing import Annotated, Literal, Protocol
+
+from msgspec import Meta, Struct
+
+from stamphunt.model.roles import Role
+from stamphunt.model.scenario import FaultSettings
+from stamphunt.transport.method import Method
+
+# "stuck": undoing the fault failed, so the node may still be affected.
+FaultState = Literal["applying", "active", "ended", "stuck"]
+
+POLL_SECONDS = 5.0
+
+
+class FaultOrder(Struct, frozen=True, kw_only=True):
+    """One entry of the scenario's `faults`, applied to one node."""
+
+    id: Annotated[str, Meta(pattern=r"\A[a-z0-9-]{1,64}\Z")]
+    settings: FaultSettings
+    index: int  # of the node
+    process_choice: int = 0  # selects the client process, modulo their count
+
+
+class FaultStatus(Struct, frozen=True, kw_only=True):
+    state: FaultState = "applying"
+    confirmed: bool = False
+    error: str = ""
+
+
+# Starts the order unless its ID is known. Replies once the status differs from the given one, or
+# after POLL_SECONDS.
+RUN_FAULT: Method[tuple[FaultOrder, FaultStatus], FaultStatus] = Method(
+    "faults.run", tuple[FaultOrder, FaultStatus], FaultStatus
+)
+
+
+class FaultError(Exception):
+    """A fault could not be applied or undone. The message goes to `FaultEvent.error`."""
+
+
+class ProcessControl(Protocol):
+    """The processes of one machine."""
+
+    def get_process_names(self, role: Role, index: int, process: str = "all") -> list[str]:
+        """Return the node's processes of kind `process`, never its scanner."""
+
+    def get_all_process_names(self, role: Role, index: int) -> list[str]: ...
+
+    async def kill(self, names: Sequence[str]) -> None:
+        """Return when the processes are dead. They stay down until `start`."""
+
+    async def start(self, names: Sequence[str]) -> None:
+        """Return when the processes listen, or when a later `kill` has overridden this call."""
+
+    def pause(self, names: Sequence[str]) -> None: ...
+
+    def resume(self, names: Sequence[str]) -> None: ...

@@ -1,0 +1,75 @@
+"""RPC between the coordinator and the processes that hold an adapter."""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+from typing import Any, Generic, TypeVar
+
+from msgspec import Struct
+
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.placement import Placement
+from stamphunt.transport.method import Method, Request, RpcError
+from stamphunt.transport.network import Network
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+_RETRY_DELAY_SECONDS = 0.1
+
+
+class Reply(Struct, Generic[T]):
+    value: T | None = None
+    configuration_error: str = ""
+
+
+class Probe(Struct):
+    """One block of the probe file, accessed as one client."""
+
+    client_index: int
+    address: int
+    stamp: int = 0  # the stamp to write; 0 reads
+
+
+def _declare_method(name: str, request_type: Any, value_type: Any) -> Method[Any, Any]:
+    return Method(f"target.{name}", request_type, Reply[value_type])
+
+
+# Served by `bulk-N`.
+CREATE_FILES: Method[None, Reply[None]] = _declare_method("create_files", None, None)
+REMOVE_FILES: Method[None, Reply[None]] = _declare_method("remove_files", None, None)
+GET_PLACEMENT: Method[None, Reply[Placement]] = _declare_method("get_placement", None, Placement)
+FENCE_SESSION: Method[int, Reply[bool]] = _declare_method("fence_session", int, bool)
+CHECK_CLIENT: Method[int, Reply[str]] = _declare_method("check_client", int, str)
+# The reply is the content ID that was read or written, or UNREADABLE after any error.
+ACCESS_PROBE: Method[Probe, Reply[int]] = _declare_method("access_probe", Probe, int)
+CLOSE_PROBES: Method[None, Reply[None]] = _declare_method("close_probes", None, None)
+# Served by `scanner-N`: the content ID of the replica of the block at an address.
+READ_REPLICA: Method[int, Reply[int]] = _declare_method("read_replica", int, int)
+
+
+async def call_any(
+    network: Network,
+    names: Sequence[str],
+    method: Method[Request, Reply[T]],
+    request: Request,
+    call_timeout: float | None,
+    total_timeout: float | None,
+) -> T:
+    """Try `names` in turn until one answers. Raises RpcError, or the peer's ConfigurationError."""
+    loop = asyncio.get_running_loop()
+    started = loop.time()
+    while True:
+        for name in names:
+            try:
+                reply = await network.call(name, method, request, call_timeout)
+            except RpcError as error:
+                if total_timeout is not None and loop.time() - started >= total_timeout:
+                    raise
+                logger.debug("retrying: %s", error)
+            else:
+                if reply.configuration_error:
+                    raise ConfigurationError(reply.configuration_error)
+                return reply.value  # type: ignore[return-value]  # None only where T is None
+        await asyncio.sleep(_RETRY_DELAY_SECONDS)
