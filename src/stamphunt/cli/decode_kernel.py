@@ -26,7 +26,7 @@ def _load_sector(data: ByteArray, start: int, words: WordArray) -> bool:
 
 @njit(cache=True)
 def measure_range(data: ByteArray, start: int, limit: int) -> tuple[int, int]:
-    """Return the kind and end of the range at `start`. It has no sector that starts past `limit`."""
+    """Return the kind and end of the range at `start`. Its sectors start before `limit`."""
     words = np.empty(SECTOR_WORDS, np.uint64)
     if _load_sector(data, start, words):
         file_word, run_id, offset, stamp = words[0], words[1], words[2], words[3]

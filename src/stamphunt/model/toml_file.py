@@ -54,7 +54,7 @@ def read_toml(path: Path) -> dict[str, Any]:
     if len(data) > MAX_FILE_SIZE:
         raise ConfigurationError(f"the file is larger than the limit of {MAX_FILE_SIZE} bytes")
     try:
-        return tomllib.loads(data.decode("utf-8-sig"))
+        return tomllib.loads(data.decode("utf-8-sig") + "\n")  # so that errors have a line
     except UnicodeDecodeError as error:
         line = error.object.count(b"\n", 0, error.start) + 1
         raise ConfigurationError(

@@ -6,7 +6,7 @@ from fractions import Fraction
 _SIZE_UNITS = {
     name: 1 << 10 * index for index, name in enumerate(("B", "KiB", "MiB", "GiB", "TiB", "PiB"))
 }
-_DURATION_UNITS = {"ms": Fraction(1, 1000), "s": 1, "m": 60, "min": 60, "h": 3600}
+_MILLISECONDS = {"ms": 1, "s": 1000, "m": 60_000, "min": 60_000, "h": 3_600_000}
 _QUANTITY = re.compile(r"\s*([0-9]{1,30}(?:\.[0-9]{1,30})?)\s*([A-Za-z]+)\s*")
 
 
@@ -25,9 +25,9 @@ def parse_size(text: str) -> int:
 def parse_duration(text: str) -> float:
     """Return seconds."""
     match = _QUANTITY.fullmatch(text)
-    if not match or match[2] not in _DURATION_UNITS:
-        raise ValueError(f'expected a duration such as "30s", in {", ".join(_DURATION_UNITS)}')
-    return float(Fraction(match[1]) * _DURATION_UNITS[match[2]])
+    if not match or match[2] not in _MILLISECONDS:
+        raise ValueError(f'expected a duration such as "30s", in {", ".join(_MILLISECONDS)}')
+    return float(Fraction(match[1]) * _MILLISECONDS[match[2]] / 1000)
 
 
 def format_size(size: float) -> str:
@@ -38,7 +38,7 @@ def format_size(size: float) -> str:
 
 
 def format_duration(seconds: float) -> str:
-    if 0 < seconds < 1:
+    if 0 < seconds < 0.9995:
         return f"{seconds * 1000:.3g} ms"
     if seconds < 120:
         return f"{round(seconds, 1):g} s"

@@ -22,7 +22,9 @@ def render_report(
     spec: RunSpec, verdict: Verdict, index: FindingIndex, samples: Iterable[Sample]
 ) -> str:
     first_examples: dict[Cause, int] = {}
+    first_of_kind: dict[str, int] = {}
     for number, finding in enumerate(index.examples, 1):
+        first_of_kind.setdefault(finding.kind, number)
         first_examples.setdefault(get_cause(finding), number)
     scenario_lines = json.dumps(verdict.scenario, indent=2, ensure_ascii=False).split("\n")
     template = _create_environment().get_template("report.html")
@@ -34,6 +36,7 @@ def render_report(
             for group in verdict_text.sort_groups(verdict.finding_groups)
         ],
         views=[finding_view.build_finding_view(spec.layout, item) for item in index.examples],
+        first_of_kind=first_of_kind,
         detailed_count=len(index.seconds),
         chart=timeline_chart.build_timeline(verdict, samples, index.seconds),
         faults=sorted(verdict.faults, key=lambda event: (not event.error, event.planned)),
