@@ -10,7 +10,13 @@ from msgspec import Struct, json, structs
 
 from stamphunt.history.pair_set import PairSet
 from stamphunt.model.arrays import BoolArray, Int64Array
-from stamphunt.model.findings import Finding, FindingGroup, FindingKind, FindingSource
+from stamphunt.model.findings import (
+    WRONG_REPLICA_STATES,
+    Finding,
+    FindingGroup,
+    FindingKind,
+    FindingSource,
+)
 from stamphunt.model.layout import FILE_SHIFT, Layout
 from stamphunt.model.scenario import Waiver
 
@@ -19,7 +25,6 @@ _MAX_DETAIL_BYTES = 256 << 20
 # A tenth of the room is reserved, so that one frequent cause cannot hide the others.
 _SHARED_FRACTION = 0.9
 _RESERVED_PER_CAUSE = 5
-_WRONG_REPLICA_STATES = ("wrong", "missing", "unreadable")
 
 
 class BriefFindings(Struct):
@@ -46,7 +51,7 @@ def summarize_finding(finding: Finding) -> BriefFindings:
     return BriefFindings(
         finding.kind,
         finding.source,
-        [item.server for item in finding.replicas if item.state in _WRONG_REPLICA_STATES],
+        [item.server for item in finding.replicas if item.state in WRONG_REPLICA_STATES],
         np.array([finding.address], np.int64),
         np.array([finding.content], np.int64),
     )
@@ -111,6 +116,10 @@ class FindingLedger:
         )
         reserved = min(_RESERVED_PER_CAUSE - count, self._max_detailed - len(self.findings))
         return max(self._max_shared - len(self.findings), reserved, 0)
+
+    def has_shared_room(self) -> bool:
+        """Return whether a finding of any cause would be kept in detail."""
+        return len(self.findings) < self._max_shared
 
     def get_groups(self) -> list[FindingGroup]:
         """Return the groups, the largest first."""

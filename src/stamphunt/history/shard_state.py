@@ -1,0 +1,142 @@
+"""Everything that a judge process derives from one shard's log, and its local checkpoints."""
+
+import asyncio
+import os
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from stamphunt.history.events import EventLog
+from stamphunt.history.file_store import FileStore
+from stamphunt.history.judge import Judge
+from stamphunt.history.lookup import OperationIndex
+from stamphunt.history.operations import OperationFinder
+from stamphunt.history.protocol import Checkpoint, StoredFile
+from stamphunt.model.arrays import RecordArray
+from stamphunt.model.histogram import create_histogram
+from stamphunt.model.run import RunSpec
+
+# Requests are served between slices, so a slice bounds their latency.
+_SLICE_RECORDS = 8192
+
+
+def restore_judge(
+    spec: RunSpec,
+    checkpoint: Checkpoint,
+    store: FileStore,
+    directory: Path,
+    link: Callable[[Path, Path], None] = os.link,
+) -> Judge:
+    """Give the checkpoint's files their names in the empty `directory`, and open them."""
+    paths = [directory / Path(name).name for name, _ in checkpoint.judge_files]
+    for path, (_, file) in zip(paths, checkpoint.judge_files, strict=True):
+        link(store.get_path(file.digest).absolute(), path)
+    return Judge.restore(spec.layout, spec.contract.consistency, directory, paths)
+
+
+class ShardState:
+    """The judge and the event log are used on the event loop, and the index on its own thread."""
+
+    def __init__(
+        self,
+        spec: RunSpec,
+        shard: int,
+        store: FileStore,
+        directory: Path,
+        checkpoint: Checkpoint | None,
+    ) -> None:
+        """`store` has the checkpoint's files, except possibly those of the index."""
+        self._run_id = spec.layout.run_id
+        self._shard = shard
+        self._store = store
+        self._index_thread = ThreadPoolExecutor(1, f"index-{shard}")
+        self._indexing: asyncio.Future[None] | None = None
+        self._checkpoint_lock = asyncio.Lock()
+        self._judge_files = dict(checkpoint.judge_files) if checkpoint else {}
+        self._exported_files: list[StoredFile] = []
+        self.events = EventLog(store, checkpoint.event_files if checkpoint else [])
+        self.index = OperationIndex(
+            spec.layout, store, checkpoint.index_files if checkpoint else []
+        )
+        if checkpoint:
+            self.judge = restore_judge(spec, checkpoint, store, directory)
+            self.lag_histogram = np.array(checkpoint.lag_histogram, np.int64)
+        else:
+            self.judge = Judge(spec.layout, spec.contract.consistency, directory)
+            self.lag_histogram = create_histogram()
+
+    async def apply_records(self, records: RecordArray) -> None:
+        """The index may run ahead of the judge. It then gets some entries twice after a restart."""
+        if self._indexing is not None:
+            await self._indexing
+        self._indexing = self._run_lookup(self.index.add_records, self.judge.position, records)
+        for start in range(0, len(records), _SLICE_RECORDS):
+            if start:
+                await asyncio.sleep(0)
+            if events := self.judge.apply(records[start : start + _SLICE_RECORDS]):
+                self.events.append(events)
+
+    def create_finder(
+        self, read_records: Callable[[int, int], Awaitable[RecordArray]]
+    ) -> OperationFinder:
+        return OperationFinder(
+            index=self.index,
+            end_position=self.judge.position,
+            read_records=read_records,
+            run_lookup=self._run_lookup,
+        )
+
+    async def write_checkpoint(self, is_export: bool = False) -> Checkpoint:
+        """Put the files of the present state into the store.
+
+        The files of an export stay until the next export, and others until `delete_unused_files`.
+        """
+        async with self._checkpoint_lock:
+            paths = self.judge.write_checkpoint()
+            checkpoint = Checkpoint(
+                run_id=self._run_id,
+                shard=self._shard,
+                position=self.judge.position,
+                judge_files=[],
+                event_files=self.events.write_files(),
+                index_files=[],
+                lag_histogram=self.lag_histogram.tolist(),
+            )
+            indexing = self._indexing
+            checkpoint.index_files = await self._run_lookup(self.index.write_files)
+            if indexing is not None:
+                indexing.result()  # an index that failed to take records must not be saved
+            for path in paths:
+                # The last file is the judge's manifest, whose name need not be new.
+                file = None if path == paths[-1] else self._judge_files.get(path.name)
+                file = file or await asyncio.to_thread(self._store.add_link, path)
+                checkpoint.judge_files.append((path.name, file))
+            self._judge_files = dict(checkpoint.judge_files)
+            if is_export:
+                self._exported_files = checkpoint.get_files()
+            return checkpoint
+
+    async def delete_unused_files(self, kept_files: list[StoredFile]) -> None:
+        async with self._checkpoint_lock:
+            # Listing first is safe against files that are added meanwhile.
+            names = await self._run_lookup(os.listdir, self._store.directory)
+            used = [
+                *kept_files,
+                *self._exported_files,
+                *self._judge_files.values(),
+                *(item.file for item in (*self.events.get_sealed_files(), *self.index.files)),
+            ]
+            unused = set(names) - {file.digest for file in used}
+            await asyncio.to_thread(self._store.delete_files, unused)
+
+    async def close(self) -> None:
+        await asyncio.to_thread(self._index_thread.shutdown)
+
+    def _run_lookup(self, function: Callable[..., Any], *arguments: object) -> asyncio.Future[Any]:
+        try:
+            return asyncio.wrap_future(self._index_thread.submit(function, *arguments))
+        except RuntimeError as error:
+            raise OSError(f"the index of shard {self._shard} is closed") from error
