@@ -61,7 +61,7 @@ def make_finding(layout, kind=FindingKind.TORN_BLOCK, block=12, server="server-1
         summary="The read returned content that the history forbids.",
         source="read",
         fault_location="stored_bytes",
-        first_wrong_byte=found and find_first_wrong_byte(layout, address, found, [NEW_STAMP]) or 0,
+        first_wrong_byte=find_first_wrong_byte(layout, address, found, [NEW_STAMP]) if found else 0,
         operations=[
             Operation(type="write", writer=5, sequence=12, begin=3, end=9, outcome="acknowledged"),
             Operation(

@@ -2,9 +2,9 @@
 
 from msgspec import Struct
 
-from stamphunt.cluster.plan import plan_layout, resolve_contract
+from stamphunt.cluster.plan import plan_layout
 from stamphunt.model.records import RECORD_SIZE
-from stamphunt.model.scenario import MIB, Phase, Scenario
+from stamphunt.model.scenario import MIB, Contract, Phase, Scenario
 from stamphunt.model.scenario_limits import count_scheduled_faults
 from stamphunt.model.units import format_duration, format_size
 from stamphunt.targets.registry import load_adapter
@@ -35,10 +35,9 @@ class Estimates(Struct, kw_only=True):
     seconds_on_cluster: float
 
 
-def compute_estimates(scenario: Scenario) -> Estimates:
+def compute_estimates(scenario: Scenario, server_count: int, contract: Contract) -> Estimates:
     workload, layout = scenario.workload, plan_layout(scenario)
-    contract, adapter = resolve_contract(scenario), load_adapter(scenario.target.adapter)
-    server_count = len(adapter.get_server_names(scenario))
+    adapter = load_adapter(scenario.target.adapter)
     node_counts = {"server": server_count, "client": workload.host_count}
     process_count = (
         3  # the agent, the metadata store and the coordinator
@@ -71,7 +70,7 @@ def compute_estimates(scenario: Scenario) -> Estimates:
         load_seconds=scenario.duration,
         heal_window_seconds=heal_window,
         seconds_on_one_machine=round(fixed_seconds + disk_seconds),
-        seconds_on_cluster=round(fixed_seconds + disk_seconds / max(1, server_count)),
+        seconds_on_cluster=round(fixed_seconds + disk_seconds / server_count),
     )
 
 

@@ -10,7 +10,7 @@ from msgspec import structs
 
 from stamphunt.cli.output import print_json, print_lines, print_message
 from stamphunt.model.errors import ConfigurationError
-from stamphunt.model.scenario import Duration, Fraction, Scenario
+from stamphunt.model.scenario import Contract, Duration, Fraction, Scenario
 from stamphunt.model.scenario_file import convert_scenario, describe_scenario, load_scenario
 from stamphunt.model.scenario_limits import get_first_seconds, validate_scenario
 from stamphunt.model.toml_file import convert_argument, prefix_errors, suggest_name
@@ -40,19 +40,15 @@ def find_scenario(name: str) -> Path:
 def resolve_scenario(
     name: str, *, seed: int | None = None, duration: str | None = None, bugs: Sequence[str] = ()
 ) -> Scenario:
-    from stamphunt.targets.registry import load_adapter
-
-    path = find_scenario(name)
-    scenario = load_scenario(path, _get_options_type)
+    scenario = load_scenario(find_scenario(name), _get_options_type)
     if seed is not None:
         scenario = structs.replace(scenario, seed=seed)
     if duration is not None:
         scenario = _replace_duration(scenario, convert_argument("--duration", duration, Duration))
     if bugs:
         scenario = _add_bugs(scenario, bugs)
-    with prefix_errors(path):
-        server_names = load_adapter(scenario.target.adapter).get_server_names(scenario)
-        validate_scenario(scenario, len(server_names))
+    with prefix_errors("with the command-line options"):
+        validate_scenario(scenario)
     return scenario
 
 
@@ -73,12 +69,30 @@ def check_scenario(arguments: Namespace) -> int:
     from stamphunt.cli.estimates import compute_estimates, describe_estimates
 
     scenario = resolve_scenario(arguments.scenario)
-    estimates = compute_estimates(scenario)
+    server_count, contract, warnings = _query_store(scenario)
+    with prefix_errors(arguments.scenario):
+        validate_scenario(scenario, server_count)
+    estimates = compute_estimates(scenario, server_count or contract.replica_count, contract)
     if arguments.json:
-        print_json({"valid": True, "estimates": estimates, "scenario": describe_scenario(scenario)})
+        resolved = describe_scenario(scenario)
+        print_json({"warnings": warnings, "estimates": estimates, "scenario": resolved})
     else:
-        print_lines([f"{arguments.scenario} is valid.", "", *describe_estimates(estimates)])
+        notes = [f"Warning: {warning}" for warning in warnings]
+        print_lines([f"{arguments.scenario} is valid.", *notes, "", *describe_estimates(estimates)])
     return 0
+
+
+def _query_store(scenario: Scenario) -> tuple[int | None, Contract, list[str]]:
+    """Return the server count, the contract and warnings. A real store may not be mounted yet."""
+    from stamphunt.cluster.plan import resolve_contract
+    from stamphunt.targets.registry import load_adapter
+
+    try:
+        server_names = load_adapter(scenario.target.adapter).get_server_names(scenario)
+        return len(server_names), resolve_contract(scenario), []
+    except ConfigurationError as error:
+        contract = Contract(heal_window=scenario.contract.heal_window or 0.0)
+        return None, contract, [f"the store's servers and contract were not checked: {error}"]
 
 
 def _get_options_type(adapter: str) -> type[Any]:
