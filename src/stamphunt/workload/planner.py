@@ -1,0 +1,271 @@
+"""Chooses a client's requests: skew, ranges, reads before overwrites, steering and holes."""
+
+import random
+from typing import NamedTuple
+
+import numpy as np
+from numba import njit
+from numpy.typing import NDArray
+
+from stamphunt.model.arrays import Int64Array
+from stamphunt.model.layout import FILE_SHIFT, Layout
+from stamphunt.model.placement import Placement, compute_unit
+from stamphunt.model.scenario import Scenario
+from stamphunt.stamp.kernels import WordArray
+from stamphunt.workload.distribution import (
+    compute_zipf_constants,
+    draw_fraction,
+    draw_integer,
+    draw_rank,
+    hash_to_fraction,
+    permute_index,
+)
+from stamphunt.workload.messages import LoadControl
+from stamphunt.workload.mix import compute_mix
+from stamphunt.workload.requests import (
+    ADDRESS,
+    ANY_ADDRESS,
+    FIELD_COUNT,
+    KIND,
+    OFFSET,
+    READ,
+    READ_BEFORE_WRITE,
+    SCHEDULED_MICROSECONDS,
+    SEQUENCE,
+    SERVED_BY,
+    WRITE,
+    FollowUpQueue,
+)
+
+MAX_STEERED_FAULTS = 2  # per replica set; each one multiplies the share that stays writable
+_IS_FULL = MAX_STEERED_FAULTS  # the column of `set_states` after the salts
+_STEERING_ATTEMPTS = 64
+_HOLE_ATTEMPTS = 2048
+_HOLE_PROBABILITY = 0.5
+
+_INTEGER_SETTINGS = (
+    "key next_sequence first_file last_file file_blocks prefill_blocks unit_blocks units_per_file "
+    "min_write_blocks max_write_blocks min_read_blocks max_read_blocks steering_blocks has_faults"
+)
+_FLOAT_SETTINGS = (
+    "exponent first_area last_area squeeze write_probability hint_probability "
+    "read_before_write_fraction steering_fraction"
+)
+_SETTINGS_DTYPE = np.dtype(
+    [(name, "<i8") for name in _INTEGER_SETTINGS.split()]
+    + [(name, "<f8") for name in _FLOAT_SETTINGS.split()],
+    align=True,
+)
+
+_compute_unit = njit(inline="always")(compute_unit)
+
+
+class Plan(NamedTuple):
+    table: Int64Array
+    request_count: int
+    block_count: int
+    arrival_count: int  # arrivals that were used
+    hint_count: int  # of those, the ones for which the relay chooses the range
+
+
+class Planner:
+    def __init__(self, scenario: Scenario, layout: Layout, writer: int) -> None:
+        workload, mix = scenario.workload, compute_mix(scenario.workload)
+        seed = random.Random(f"{scenario.seed}/{writer}").getrandbits(64)
+        self._generator = np.array([seed], np.uint64)
+        self._placement_table = np.zeros(1, np.int64)
+        self._set_states = np.zeros((1, _IS_FULL + 1), np.int64)
+        self._settings = np.zeros(1, _SETTINGS_DTYPE)
+        self._update_settings(
+            key=random.Random(scenario.seed).getrandbits(62),
+            next_sequence=1,
+            file_blocks=layout.file_blocks,
+            prefill_blocks=layout.prefill_blocks,
+            min_write_blocks=min(workload.write_blocks[0], layout.file_blocks),
+            max_write_blocks=min(workload.write_blocks[1], layout.file_blocks),
+            min_read_blocks=min(workload.read_blocks[0], layout.file_blocks),
+            max_read_blocks=min(workload.read_blocks[1], layout.file_blocks),
+            # Much longer than a write, so that few writes touch two of these ranges.
+            steering_blocks=16 * workload.write_blocks[1] - 15,
+            exponent=workload.zipf_exponent,
+            write_probability=mix.write_probability,
+            hint_probability=mix.hint_probability,
+            read_before_write_fraction=mix.read_before_write_fraction,
+            steering_fraction=workload.steering_fraction,
+        )
+        self.follow_ups = FollowUpQueue()
+
+    def apply_control(self, control: LoadControl, placement: Placement) -> None:
+        first_file, last_file = control.files
+        block_count = (last_file - first_file + 1) * int(self._settings["file_blocks"][0])
+        first_area, last_area, squeeze = compute_zipf_constants(
+            block_count, float(self._settings["exponent"][0])
+        )
+        self._update_settings(
+            first_file=first_file,
+            last_file=last_file,
+            first_area=first_area,
+            last_area=last_area,
+            squeeze=squeeze,
+            unit_blocks=placement.unit_blocks,
+            units_per_file=placement.units_per_file,
+            has_faults=bool(control.full_sets or control.steering_salts),
+        )
+        self._placement_table = placement.table
+        self._set_states = np.zeros((len(placement.replica_sets), _IS_FULL + 1), np.int64)
+        self._set_states[control.full_sets, _IS_FULL] = 1
+        for set_index, salts in control.steering_salts.items():
+            self._set_states[set_index, : len(salts)] = salts
+
+    def plan_requests(
+        self, arrival_count: int, scheduled_at: float, max_requests: int, max_blocks: int
+    ) -> Plan:
+        """Plan the follow-ups, then arrivals. Only the last request may exceed `max_blocks`."""
+        follow_ups = self.follow_ups
+        capacity = min(max_requests, max_blocks, follow_ups.count + arrival_count)
+        table = np.zeros((FIELD_COUNT, capacity + 1), np.int64)
+        follow_ups.count, request_count, block_count, used_count, hint_count = _plan_requests(
+            self._settings,
+            self._generator,
+            self._placement_table,
+            self._set_states,
+            follow_ups.rows,
+            follow_ups.count,
+            arrival_count,
+            int(scheduled_at * 1e6),
+            max_blocks,
+            table,
+        )
+        return Plan(table, request_count, block_count, used_count, hint_count)
+
+    def _update_settings(self, **values: float) -> None:
+        for name, value in values.items():
+            self._settings[name] = value
+
+
+@njit(cache=True)
+def _count_blocks(settings: np.void) -> int:
+    return int((settings["last_file"] - settings["first_file"] + 1) * settings["file_blocks"])
+
+
+@njit(cache=True)
+def _locate_range(settings: np.void, rank: int, attempt: int, lead: int, block_count: int) -> int:
+    """Return the address of a range that starts about `lead` blocks before the block of `rank`."""
+    index = permute_index(rank, _count_blocks(settings), settings["key"] + attempt)
+    file_index, block = divmod(index, settings["file_blocks"])
+    block = max(0, min(block - lead, settings["file_blocks"] - block_count))
+    return int((settings["first_file"] + file_index) << FILE_SHIFT | block)
+
+
+@njit(cache=True)
+def _get_set_index(settings: np.void, placement_table: Int64Array, address: int) -> int:
+    unit = _compute_unit(address, settings["unit_blocks"], settings["units_per_file"])
+    return int(placement_table[unit % len(placement_table)])
+
+
+@njit(cache=True)
+def _is_avoided(
+    settings: np.void, placement_table: Int64Array, set_states: Int64Array, address: int, count: int
+) -> bool:
+    for end_address in (address, address + count - 1):
+        set_index = _get_set_index(settings, placement_table, end_address)
+        for column in range(MAX_STEERED_FAULTS):
+            salt = set_states[set_index, column]
+            range_index = end_address // settings["steering_blocks"]
+            if salt and hash_to_fraction(range_index, salt) < settings["steering_fraction"]:
+                return True
+    return False
+
+
+@njit(cache=True)
+def _draw_range(
+    settings: np.void,
+    generator: WordArray,
+    placement_table: Int64Array,
+    set_states: Int64Array,
+    kind: int,
+) -> tuple[int, int]:
+    """Return (address, block count). Writes without a read before them go to the rarer ranks."""
+    boundary = settings["read_before_write_fraction"]
+    if kind == READ:
+        quantiles = (0.0, 1.0)
+        count = draw_integer(generator, settings["min_read_blocks"], settings["max_read_blocks"])
+    else:
+        quantiles = (0.0, boundary) if kind == READ_BEFORE_WRITE else (boundary % 1.0, 1.0)
+        count = draw_integer(generator, settings["min_write_blocks"], settings["max_write_blocks"])
+    constants = settings["first_area"], settings["last_area"], settings["squeeze"]
+    rank = draw_rank(generator, _count_blocks(settings), settings["exponent"], constants, quantiles)
+    lead = draw_integer(generator, 0, count - 1)
+    address = 0
+    # An avoided rank moves to its block under the next permutation. This keeps the rate and the
+    # skew, and the last attempt is used in any case, so that no set of faults stops the load.
+    for attempt in range(_STEERING_ATTEMPTS):
+        address = _locate_range(settings, rank, attempt, lead, count)
+        if kind == READ or not settings["has_faults"]:
+            return address, count
+        if not _is_avoided(settings, placement_table, set_states, address, count):
+            break
+    set_index = _get_set_index(settings, placement_table, address)
+    first_hole, last_hole = settings["prefill_blocks"], settings["file_blocks"] - count
+    is_full = set_states[set_index, _IS_FULL]
+    if is_full and first_hole <= last_hole and draw_fraction(generator) < _HOLE_PROBABILITY:
+        for _ in range(_HOLE_ATTEMPTS):
+            file_index = draw_integer(generator, settings["first_file"], settings["last_file"])
+            hole = file_index << FILE_SHIFT | draw_integer(generator, first_hole, last_hole)
+            if set_states[_get_set_index(settings, placement_table, hole), _IS_FULL] and (
+                not _is_avoided(settings, placement_table, set_states, hole, count)
+            ):
+                return hole, count
+    return address, count
+
+
+@njit(cache=True)
+def _plan_requests(
+    settings_array: NDArray[np.void],
+    generator: WordArray,
+    placement_table: Int64Array,
+    set_states: Int64Array,
+    follow_ups: Int64Array,
+    follow_up_count: int,
+    arrival_count: int,
+    scheduled_microseconds: int,
+    max_blocks: int,
+    table: Int64Array,
+) -> tuple[int, int, int, int, int]:
+    """Fill `table`. Return the follow-ups that remain, and the other fields of a Plan."""
+    settings = settings_array[0]
+    index = total_blocks = used_follow_ups = used_arrivals = hint_count = 0
+    while index < table.shape[1] - 1 and total_blocks < max_blocks:
+        if used_follow_ups < follow_up_count:
+            row = follow_ups[used_follow_ups]
+            kind, address, block_count, scheduled = row[0], row[1], row[2], row[3]
+            used_follow_ups += 1
+        elif used_arrivals < arrival_count:
+            kind, address, block_count, scheduled = READ, ANY_ADDRESS, 0, scheduled_microseconds
+            used_arrivals += 1
+            choice = draw_fraction(generator)
+            if choice < settings["write_probability"]:
+                is_aimed = draw_fraction(generator) < settings["read_before_write_fraction"]
+                kind = READ_BEFORE_WRITE if is_aimed else WRITE
+            elif choice < settings["write_probability"] + settings["hint_probability"]:
+                hint_count += 1
+                continue
+        else:
+            break
+        if address == ANY_ADDRESS:
+            address, block_count = _draw_range(
+                settings, generator, placement_table, set_states, kind
+            )
+        total_blocks += block_count
+        table[ADDRESS, index] = address
+        table[OFFSET, index + 1] = total_blocks
+        table[SEQUENCE, index] = settings["next_sequence"] + index
+        table[SERVED_BY, index] = -1
+        table[KIND, index] = kind
+        table[SCHEDULED_MICROSECONDS, index] = scheduled
+        index += 1
+    settings["next_sequence"] += index
+    for row_index in range(used_follow_ups, follow_up_count):
+        for column in range(follow_ups.shape[1]):
+            follow_ups[row_index - used_follow_ups, column] = follow_ups[row_index, column]
+    return follow_up_count - used_follow_ups, index, total_blocks, used_arrivals, hint_count
