@@ -1,1 +1,1 @@
-"""Replica scanners, hash trees and the auditor."""
+"""The replica audit: scanners, hash trees, the generation fence and findings. See docs/audit.md."""

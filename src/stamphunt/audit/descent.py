@@ -1,0 +1,40 @@
+"""Compare hash trees from the root down, only where they differ."""
+
+from collections.abc import Awaitable, Callable
+
+import numpy as np
+
+from stamphunt.audit.scope import NO_ADDRESSES, Extents
+from stamphunt.audit.tree import NODE_WORDS
+from stamphunt.model.arrays import Int64Array
+
+FANOUT = 8
+LEAF_ENTRIES = 8
+
+
+async def find_differing_leaves(
+    root: Extents,
+    root_nodes: list[Int64Array],
+    get_nodes: Callable[[Extents], Awaitable[list[Int64Array]]],
+) -> Extents:
+    """Return the ranges in which the trees differ. No tree has over LEAF_ENTRIES entries in one.
+
+    `get_nodes` returns the nodes of each tree, as `root_nodes` does for `root`.
+    """
+    ranges, trees = root, root_nodes
+    leaf_starts, leaf_ends = [NO_ADDRESSES], [NO_ADDRESSES]
+    while True:
+        nodes = np.stack(trees).reshape(len(trees), len(ranges), NODE_WORDS)
+        differs = (nodes != nodes[0]).any(axis=(0, 2))
+        is_leaf = nodes[:, :, 0].max(axis=0) <= LEAF_ENTRIES
+        leaf_starts.append(ranges.starts[differs & is_leaf])
+        leaf_ends.append(ranges.ends[differs & is_leaf])
+        starts, ends = ranges.starts[differs & ~is_leaf], ranges.ends[differs & ~is_leaf]
+        if not len(starts):
+            return Extents(np.sort(np.concatenate(leaf_starts)), np.sort(np.concatenate(leaf_ends)))
+        widths = -(-(ends - starts) // FANOUT)
+        bounds = starts[:, None] + widths[:, None] * np.arange(FANOUT + 1)
+        bounds = np.minimum(bounds, ends[:, None])
+        is_used = bounds[:, :-1] < bounds[:, 1:]
+        ranges = Extents(bounds[:, :-1][is_used], bounds[:, 1:][is_used])
+        trees = await get_nodes(ranges)

@@ -1,0 +1,155 @@
+"""The auditor's view of the history: generations, written blocks and legal contents."""
+
+import asyncio
+from collections.abc import Awaitable, Iterable
+from typing import TYPE_CHECKING, TypeVar
+
+import numpy as np
+
+from stamphunt.audit import protocol
+from stamphunt.audit.expected import select_quiet
+from stamphunt.audit.observation import BlockHistory, Generation
+from stamphunt.audit.protocol import StatesRequest, WrittenBlocks, WrittenRequest
+from stamphunt.audit.scope import Scope, merge_addresses
+from stamphunt.history.judge_types import concatenate_states
+from stamphunt.model.arrays import Int64Array
+from stamphunt.model.layout import Layout
+from stamphunt.model.timeline import FaultView
+from stamphunt.transport.codec import ENCODER
+from stamphunt.transport.method import Method, Request, Response
+
+if TYPE_CHECKING:
+    from stamphunt.history.client import HistoryClient
+
+Result = TypeVar("Result")
+
+_TIMEOUT_SECONDS = 5.0  # per attempt; then another judge takes over
+_STATES_PER_REQUEST = 1 << 16
+_FRAME_HEADER_BYTES = 16
+
+
+async def gather_results(awaitables: Iterable[Awaitable[Result]]) -> list[Result]:
+    """Like asyncio.gather, but the first exception cancels the rest."""
+    futures = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+    try:
+        return await asyncio.gather(*futures)
+    finally:
+        for future in futures:
+            future.cancel()
+
+
+class TrafficCounter:
+    def __init__(self) -> None:
+        self.byte_count = 0
+
+    def add_call(self, request: object, response: object) -> None:
+        self.byte_count += len(ENCODER.encode((request, response))) + 2 * _FRAME_HEADER_BYTES
+
+
+class Judges:
+    def __init__(self, layout: Layout, history: "HistoryClient", faults: FaultView) -> None:
+        self._layout = layout
+        self._history = history
+        self._faults = faults
+        self._generation_lock = asyncio.Lock()
+        self._started_count = 0
+        self._latest: tuple[int, Generation] | None = None
+        self.shards = range(layout.shard_count)
+
+    async def call(
+        self,
+        shard: int,
+        method: Method[Request, Response],
+        request: Request,
+        traffic: TrafficCounter | None = None,
+    ) -> Response:
+        response = await self._history.call(shard, method, request, _TIMEOUT_SECONDS)
+        if traffic:
+            traffic.add_call(request, response)
+        return response
+
+    async def take_generation(self) -> Generation:
+        """Return a generation that was committed during this call. Concurrent callers share one."""
+        required_count = self._started_count + 1
+        async with self._generation_lock:
+            if self._latest is None or self._latest[0] < required_count:
+                self._started_count += 1
+                positions = await self._history.take_generation()
+                self._latest = self._started_count, Generation(positions, self._faults.get_time())
+            return self._latest[1]
+
+    async def search_shards(
+        self,
+        scope: Scope,
+        generation: Generation,
+        limit: int,
+        changed_since: list[int] | None = None,
+        include_addresses: bool = True,
+        traffic: TrafficCounter | None = None,
+    ) -> list[WrittenBlocks]:
+        """Find the first written blocks of `scope`: at most `limit` on each shard."""
+        since = changed_since or [0] * len(self.shards)
+        return await gather_results(
+            self.call(
+                shard,
+                protocol.FIND_WRITTEN,
+                WrittenRequest(shard, position, scope, since[shard], limit, include_addresses),
+                traffic,
+            )
+            for shard, position in enumerate(generation.positions)
+        )
+
+    async def plan_batch(
+        self,
+        scope: Scope,
+        generation: Generation,
+        block_count: int,
+        include_addresses: bool,
+        traffic: TrafficCounter | None = None,
+    ) -> tuple[int, Int64Array]:
+        """Return the address below which `scope` has a bounded number of blocks with data.
+
+        That is at most `block_count` prefilled and about as many written ones. With
+        `include_addresses`, also return these blocks.
+        """
+        prefilled = scope.select_prefilled(self._layout)
+        end = prefilled.find_end(block_count)
+        limit = max(1, block_count // len(self.shards))
+        shards = await self.search_shards(
+            scope.clip(0, end), generation, limit, None, include_addresses, traffic
+        )
+        end = min(end, *(shard.end for shard in shards))
+        parts = [shard.addresses[shard.addresses < end] for shard in shards]
+        if include_addresses:
+            parts.append(prefilled.clip(0, end).get_addresses())
+        return end, merge_addresses(parts)
+
+    async def get_history(
+        self,
+        addresses: Int64Array,
+        generation: Generation,
+        fence: Generation,
+        traffic: TrafficCounter | None = None,
+    ) -> BlockHistory:
+        """`addresses` must ascend, and not be empty."""
+        shards = self._layout.get_shard(addresses)
+        requests = [
+            StatesRequest(shard, fence.positions[shard], part[start : start + _STATES_PER_REQUEST])
+            for shard in self.shards
+            for part in [addresses[shards == shard]]
+            for start in range(0, len(part), _STATES_PER_REQUEST)
+        ]
+        replies = await gather_results(
+            self.call(request.shard, protocol.GET_STATES, request, traffic) for request in requests
+        )
+        history = BlockHistory(
+            concatenate_states([reply.states for reply in replies]),
+            np.concatenate(
+                [
+                    select_quiet(reply.states, generation.positions[request.shard])
+                    for request, reply in zip(requests, replies, strict=True)
+                ]
+            ),
+            np.concatenate([np.full(len(reply.states), reply.history_lost) for reply in replies]),
+        )
+        return history.select_blocks(np.argsort(history.states.addresses, kind="stable"))

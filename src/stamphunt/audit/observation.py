@@ -1,0 +1,104 @@
+"""Judge blocks one by one, without I/O. Arrays with two dimensions have one row per source."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from stamphunt.history.judge_types import UNFENCED_UNKNOWN, BlockStates
+from stamphunt.model.arrays import BoolArray, Int64Array
+from stamphunt.model.content import UNREADABLE, Defect
+
+
+@dataclass(frozen=True)
+class Generation:
+    positions: list[int]  # by shard
+    seconds: float  # run seconds, read after every position was committed
+
+
+@dataclass(frozen=True)
+class BlockHistory:
+    """What the judges know about some blocks, once they have passed a fence."""
+
+    states: BlockStates
+    is_quiet: BoolArray  # no write open or begun since the generation that the scan followed
+    is_lost: BoolArray  # the block's shard lost history
+
+    def select_blocks(self, indexes: Int64Array) -> "BlockHistory":
+        states = self.states.select_blocks(indexes)
+        return BlockHistory(states, self.is_quiet[indexes], self.is_lost[indexes])
+
+    def select_legal(self, contents: Int64Array) -> BoolArray:
+        """Mark the contents that a read after the fence may return."""
+        states = self.states
+        owners = np.repeat(np.arange(len(states)), np.diff(states.offsets))
+        rows, columns = np.nonzero(contents[:, owners] == states.stamps)
+        is_legal = np.zeros(contents.shape, np.bool_)
+        is_legal[rows, owners[columns]] = True
+        return is_legal
+
+
+@dataclass(frozen=True)
+class Observation:
+    """Contents that were read between a generation and `fence`."""
+
+    contents: Int64Array
+    history: BlockHistory
+    fence: Generation
+    is_read_back: bool = False
+
+    @property
+    def addresses(self) -> Int64Array:
+        return self.history.states.addresses
+
+    def select_blocks(self, mask: BoolArray) -> "Observation":
+        indexes = np.flatnonzero(mask)
+        history = self.history.select_blocks(indexes)
+        return replace(self, contents=self.contents[:, indexes], history=history)
+
+    def select_illegal(self) -> BoolArray:
+        is_illegal = ~self.history.select_legal(self.contents)
+        # Without its history, a block may hold any stamp, or a mix of running writes.
+        is_illegal &= ~self.history.is_lost | ((self.contents < 0) & ~_select_mixes(self.contents))
+        return is_illegal
+
+    def select_disagreements(self) -> BoolArray:
+        """Mark the quiet blocks whose replicas are not equal."""
+        differs: BoolArray = (self.contents != self.contents[0]).any(axis=0)
+        return differs & self.history.is_quiet & ~self.history.is_lost
+
+    def select_suspects(self) -> BoolArray:
+        result: BoolArray = self.select_illegal().any(axis=0) | self.select_disagreements()
+        return result
+
+
+def select_wrong(first: Observation, second: Observation, is_second_window: bool) -> BoolArray:
+    """Mark the contents that two observations of the same blocks prove wrong.
+
+    `is_second_window` says that `second` began a heal window after `first.fence`. A stamp that
+    `first` found was issued before that fence. If it was illegal there, it was already overwritten
+    then, so finding it a heal window later is wrong even while the block is being written.
+    """
+    is_same = first.contents == second.contents
+    is_illegal = second.select_illegal()
+    is_mix = _select_mixes(second.contents)
+    is_quiet = first.history.is_quiet | second.history.is_quiet
+    flags = first.history.states.flags | second.history.states.flags
+    # An unfenced unknown write may be landing: between the replicas, or within a block.
+    is_settled = (flags & UNFENCED_UNKNOWN == 0) | is_second_window
+    is_wrong = is_same & is_illegal & first.select_illegal()
+    is_wrong &= np.where(is_mix, is_quiet & is_settled, is_quiet | is_second_window)
+    if second.is_read_back:
+        # An error from the store says nothing about the bytes that it holds.
+        is_wrong &= second.contents != UNREADABLE
+    disagrees = second.select_disagreements() & is_settled
+    disagrees &= is_same.all(axis=0) & ~is_illegal.any(axis=0)
+    votes = sum(second.contents == row for row in second.contents)
+    result: BoolArray = is_wrong | (disagrees & (2 * votes <= len(second.contents)))
+    return result
+
+
+def _select_mixes(contents: Int64Array) -> BoolArray:
+    """Mark the defects that a running write can cause."""
+    defects = -contents & 7
+    result: BoolArray = (contents < 0) & ((defects == Defect.TORN) | (defects == Defect.CORRUPT))
+    return result

@@ -1,0 +1,121 @@
+"""The messages between the auditor and the scanners, read-back processes and judges.
+
+A scan or a tree lives in a slot of the process that serves it, until it is released, replaced or
+expires. A request for one that is gone fails with RemoteError, and the auditor repeats the batch.
+"""
+
+from msgspec import Struct
+
+from stamphunt.audit.scope import Extents, Scope
+from stamphunt.audit.tree import TreeKey
+from stamphunt.history.judge_types import BlockStates
+from stamphunt.model.arrays import Int64Array
+from stamphunt.transport.method import Method
+
+
+class Handle(Struct, frozen=True, array_like=True):
+    slot: int
+    nonce: int
+
+
+class ScanRequest(Struct, array_like=True):
+    handle: Handle
+    scope: Scope
+    skip_holes: bool  # ask the file system where data is, outside the prefilled ranges
+    queue_depth: int  # concurrent reads of a replica
+    keep_invalid_bytes: bool
+
+
+class ScanStatus(Struct, array_like=True):
+    read_bytes: int
+    end: int | None  # None while it runs; then the scope is scanned below this address
+
+
+class ContentsRequest(Struct, array_like=True):
+    handle: Handle
+    addresses: Int64Array
+    is_last: bool  # also return the bytes that were kept, and release the scan
+
+
+class Contents(Struct, array_like=True):
+    contents: Int64Array
+    invalid_bytes: dict[int, bytes]  # by address; the memory for them is bounded
+
+
+class TreeRequest(Struct, array_like=True):
+    handle: Handle
+    key: TreeKey
+    left_out: Int64Array
+    root: Extents
+
+
+class RangesRequest(Struct, array_like=True):
+    handle: Handle
+    ranges: Extents
+
+
+class WrittenRequest(Struct, array_like=True):
+    shard: int
+    min_position: int
+    scope: Scope
+    changed_since: int
+    limit: int
+    include_addresses: bool
+
+
+class WrittenBlocks(Struct, array_like=True):
+    position: int  # of the judge before the search
+    end: int  # the search is complete below this address
+    addresses: Int64Array
+
+
+class ExpectedRequest(Struct, array_like=True):
+    handle: Handle
+    shard: int
+    generation: int  # committed before the scan
+    fence: int  # committed after the scan
+    scope: Scope
+    key: TreeKey
+    root: Extents
+
+
+class ExpectedTree(Struct, array_like=True):
+    root: Int64Array
+    left_out: Int64Array
+
+
+class StatesRequest(Struct, array_like=True):
+    shard: int
+    min_position: int
+    addresses: Int64Array
+
+
+class ShardStates(Struct, array_like=True):
+    states: BlockStates
+    history_lost: bool
+
+
+# Served by scanners and read-back processes. The first two wait briefly for the scan to end.
+START_SCAN: Method[ScanRequest, ScanStatus] = Method("audit.start_scan", ScanRequest, ScanStatus)
+POLL_SCAN: Method[Handle, ScanStatus] = Method("audit.poll_scan", Handle, ScanStatus)
+GET_CONTENTS: Method[ContentsRequest, Contents] = Method(
+    "audit.get_contents", ContentsRequest, Contents
+)
+BUILD_TREE: Method[TreeRequest, Int64Array] = Method("audit.build_tree", TreeRequest, Int64Array)
+
+# Served by judges.
+FIND_WRITTEN: Method[WrittenRequest, WrittenBlocks] = Method(
+    "audit.find_written", WrittenRequest, WrittenBlocks
+)
+BUILD_EXPECTED_TREE: Method[ExpectedRequest, ExpectedTree] = Method(
+    "audit.build_expected_tree", ExpectedRequest, ExpectedTree
+)
+GET_STATES: Method[StatesRequest, ShardStates] = Method(
+    "audit.get_states", StatesRequest, ShardStates
+)
+
+# Served by all of them.
+GET_NODES: Method[RangesRequest, Int64Array] = Method("audit.get_nodes", RangesRequest, Int64Array)
+GET_ADDRESSES: Method[RangesRequest, Int64Array] = Method(
+    "audit.get_addresses", RangesRequest, Int64Array
+)

@@ -1,0 +1,172 @@
+"""The result of reading a scope, and the service that replica and client scans share."""
+
+import asyncio
+import threading
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+import numpy as np
+
+from stamphunt.audit import protocol
+from stamphunt.audit.protocol import (
+    Contents,
+    ContentsRequest,
+    Handle,
+    ScanRequest,
+    ScanStatus,
+    TreeRequest,
+)
+from stamphunt.audit.scope import ADDRESS_LIMIT, NO_ADDRESSES, Chunk, expand_ranges
+from stamphunt.audit.slots import SlotTable, serve_trees
+from stamphunt.audit.tree import HashTree, get_baseline
+from stamphunt.model.arrays import ByteArray, Int64Array
+from stamphunt.model.content import MISSING, PREFILL_STAMP, ZEROS
+from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT, Layout
+from stamphunt.runtime.context import NodeContext
+from stamphunt.transport.method import RemoteError
+
+_POLL_SECONDS = 2.0
+_MAX_KEPT_BYTES = 16 << 20
+
+
+class Scan:
+    """The blocks of a scope that differ from the baseline. Several threads may add to it."""
+
+    def __init__(self, layout: Layout, request: ScanRequest) -> None:
+        self.layout = layout
+        self.request = request
+        self.is_cancelled = False
+        self.read_bytes = 0
+        self.entry_count = 0
+        self.end = ADDRESS_LIMIT
+        self.invalid_bytes: dict[int, bytes] = {}
+        self.addresses = NO_ADDRESSES
+        self.contents = NO_ADDRESSES
+        self._parts: list[tuple[Int64Array, Int64Array]] = []
+        self._tails: dict[int, tuple[int, int]] = {}
+        self._lock = threading.Lock()
+
+    def add_chunk(self, chunk: Chunk, contents: Int64Array, buffer: ByteArray) -> None:
+        """Record the blocks that were read into `buffer`."""
+        layout = self.layout
+        first, last = chunk[0][0], sum(chunk[-1]) - 1
+        is_prefilled = first & BLOCK_MASK < layout.prefill_blocks
+        is_uniform = first >> FILE_SHIFT == last >> FILE_SHIFT and is_prefilled == (
+            last & BLOCK_MASK < layout.prefill_blocks
+        )
+        read_count = len(contents)
+        if not is_uniform or (contents != (PREFILL_STAMP if is_prefilled else ZEROS)).any():
+            addresses = expand_ranges(*np.array(chunk, np.int64).T)
+            differs = contents != get_baseline(layout, addresses)
+            self.add_entries(addresses[differs], contents[differs])
+            # UNREADABLE and MISSING are the only negative IDs without a digest, and without bytes.
+            read_count -= int(np.count_nonzero((contents < 0) & (contents >= MISSING)))
+            if self.request.keep_invalid_bytes:
+                self._keep_bytes(addresses, np.flatnonzero(contents < MISSING), buffer)
+        with self._lock:
+            self.read_bytes += read_count * layout.block_size
+
+    def add_entries(self, addresses: Int64Array, contents: Int64Array) -> None:
+        with self._lock:
+            self._parts.append((addresses, contents))
+            self.entry_count += len(addresses)
+
+    def set_tail(self, address: int, content: int) -> None:
+        """From `address` to the end of its file, every block without an entry has `content`."""
+        self._tails[address >> FILE_SHIFT] = address, content
+
+    def finish(self) -> None:
+        """Sort the entries, and drop those outside the scope, which aligned reads add."""
+        addresses = np.concatenate([NO_ADDRESSES, *(part[0] for part in self._parts)])
+        contents = np.concatenate([NO_ADDRESSES, *(part[1] for part in self._parts)])
+        self._parts = []
+        order = np.argsort(addresses, kind="stable")
+        addresses = addresses[order]
+        is_kept = self.request.scope.contains(addresses) & (np.diff(addresses, prepend=-1) != 0)
+        self.addresses, self.contents = addresses[is_kept], contents[order[is_kept]]
+
+    def get_contents(self, addresses: Int64Array) -> Int64Array:
+        """`addresses` must ascend."""
+        contents = get_baseline(self.layout, addresses)
+        for file_index, (start, content) in self._tails.items():
+            first, last = addresses.searchsorted([start, file_index + 1 << FILE_SHIFT])
+            contents[first:last] = content
+        indexes = self.addresses.searchsorted(addresses)
+        has_entry = np.append(self.addresses, -1)[indexes] == addresses
+        contents[has_entry] = self.contents[indexes[has_entry]]
+        return contents
+
+    def _keep_bytes(self, addresses: Int64Array, indexes: Int64Array, buffer: ByteArray) -> None:
+        size = self.layout.block_size
+        with self._lock:
+            for index in indexes[: _MAX_KEPT_BYTES // size - len(self.invalid_bytes)].tolist():
+                data = buffer[index * size : (index + 1) * size].tobytes()
+                self.invalid_bytes[int(addresses[index])] = data
+
+
+class ScanService:
+    """Runs `read_scope` for each request. An exception from it fails that scan only."""
+
+    def __init__(
+        self, context: NodeContext, read_scope: Callable[[Scan], Coroutine[Any, Any, None]]
+    ) -> None:
+        self._layout = context.spec.layout
+        self._read_scope = read_scope
+        self._scans: SlotTable[tuple[Scan, asyncio.Task[None]]] = SlotTable(self._cancel_scan)
+        self._read_bytes = 0
+        network = context.network
+        self._trees = serve_trees(network)
+        network.register(protocol.START_SCAN, lambda request, _: self._start_scan(request))
+        network.register(protocol.POLL_SCAN, lambda handle, _: self._poll_scan(handle))
+        network.register(protocol.GET_CONTENTS, lambda request, _: self._get_contents(request))
+        network.register(protocol.BUILD_TREE, lambda request, _: self._build_tree(request))
+        context.metrics.add_counter(
+            "audit_read_bytes", "Bytes that finished scans have verified", lambda: self._read_bytes
+        )
+
+    def _start_scan(self, request: ScanRequest) -> Coroutine[Any, Any, ScanStatus]:
+        scan = Scan(self._layout, request)
+        task = asyncio.create_task(self._run_scan(scan))
+        task.add_done_callback(lambda done: done.cancelled() or done.exception())
+        self._scans.put(request.handle, (scan, task))
+        return self._poll_scan(request.handle)
+
+    async def _run_scan(self, scan: Scan) -> None:
+        try:
+            await self._read_scope(scan)
+        finally:
+            scan.is_cancelled = True  # stops the other threads after a failure
+        scan.finish()
+        self._read_bytes += scan.read_bytes
+
+    async def _poll_scan(self, handle: Handle) -> ScanStatus:
+        scan, task = self._scans.get(handle)
+        await asyncio.wait([task], timeout=_POLL_SECONDS)
+        if not task.done():
+            return ScanStatus(scan.read_bytes, None)
+        if task.cancelled():
+            raise RemoteError("the scan was replaced by a newer one")
+        if error := task.exception():
+            raise RemoteError(f"the scan failed: {type(error).__name__}: {error}")
+        return ScanStatus(scan.read_bytes, scan.end)
+
+    def _get_contents(self, request: ContentsRequest) -> Contents:
+        scan, _ = self._scans.get(request.handle)
+        contents = scan.get_contents(request.addresses)
+        if not request.is_last:
+            return Contents(contents, {})
+        self._scans.release(request.handle.slot)
+        return Contents(contents, scan.invalid_bytes)
+
+    def _build_tree(self, request: TreeRequest) -> Int64Array:
+        scan, _ = self._scans.get(request.handle)
+        is_compared = np.isin(scan.addresses, request.left_out, assume_unique=True, invert=True)
+        tree = HashTree(scan.addresses[is_compared], scan.contents[is_compared], request.key)
+        self._trees.put(request.handle, tree)
+        return tree.get_nodes(request.root)
+
+    def _cancel_scan(self, entry: tuple[Scan, asyncio.Task[None]]) -> None:
+        scan, task = entry
+        scan.is_cancelled = True
+        task.cancel()
+        self._trees.release(scan.request.handle.slot)

@@ -1,0 +1,191 @@
+"""The scanner of one server: reads its replicas past the page cache and verifies every byte.
+
+It trusts one statement of the file system: where the holes are, outside the prefilled ranges.
+"""
+
+import asyncio
+import contextlib
+import errno
+import mmap
+import threading
+from collections.abc import Iterator
+from concurrent.futures import Executor, ThreadPoolExecutor
+from functools import cache
+
+import numpy as np
+
+from stamphunt.audit.scan import Scan, ScanService
+from stamphunt.audit.scope import Chunk, Extents, Scope
+from stamphunt.model.arrays import ByteArray, Int64Array
+from stamphunt.model.content import MISSING, UNREADABLE
+from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT
+from stamphunt.runtime.context import NodeContext
+from stamphunt.stamp.kernels import identify_range
+from stamphunt.targets.protocol import ReplicaFile, ReplicaReader, Target
+
+# A scan ends early at this many entries, which only data in never-written ranges can cause.
+MAX_ENTRIES = 1 << 20
+
+_PAGE_SIZE = 4096
+_BUFFER_SIZE = 2 << 20  # one huge page, which direct I/O pins much faster than 512 small ones
+_READS_PER_CHUNK = 64
+_MAX_HOLE_READ_SIZE = 64 << 10  # a hole up to this size costs less to read than another request
+_DATA_EXTENTS_PER_STEP = 256
+_MAX_THREADS = 64
+# What file systems return for bad media and failed checksums. Other errors fail the scan.
+_MEDIA_ERRORS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.ENODATA, errno.EILSEQ)
+
+
+def serve_scanner(context: NodeContext, target: Target) -> None:
+    executor = ThreadPoolExecutor(_MAX_THREADS, "scanner")
+    get_reader = cache(lambda: target.open_replica(context.index))
+    ScanService(context, lambda scan: scan_replica(scan, get_reader(), executor))
+
+
+async def scan_replica(scan: Scan, reader: ReplicaReader, executor: Executor) -> None:
+    """Each thread reads and verifies whole chunks, so that reads overlap with verification."""
+    loop = asyncio.get_running_loop()
+    worker = _ReplicaScan(scan, reader)
+    depth = scan.request.queue_depth
+    await asyncio.gather(*(loop.run_in_executor(executor, worker.run) for _ in range(depth)))
+
+
+def _allocate_huge_page() -> ByteArray:
+    memory = mmap.mmap(-1, 2 * _BUFFER_SIZE, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
+    with contextlib.suppress(OSError):
+        memory.madvise(mmap.MADV_HUGEPAGE)
+    array = np.frombuffer(memory, np.uint8)
+    return array[-array.ctypes.data % _BUFFER_SIZE :][:_BUFFER_SIZE]
+
+
+class _ReplicaScan:
+    def __init__(self, scan: Scan, reader: ReplicaReader) -> None:
+        self._scan = scan
+        self._layout = scan.layout
+        self._reader = reader
+        self._page_blocks = max(1, _PAGE_SIZE // scan.layout.block_size)
+        self._chunks = self._plan_chunks()
+        self._lock = threading.Lock()
+
+    def run(self) -> None:
+        """Process chunks until none is left."""
+        buffer = None
+        file_index = -1
+        with contextlib.ExitStack() as stack:
+            while not self._scan.is_cancelled:
+                with self._lock:
+                    chunk = next(self._chunks, None)
+                if chunk is None:
+                    return
+                if chunk[0][0] >> FILE_SHIFT != file_index:
+                    file_index = chunk[0][0] >> FILE_SHIFT
+                    stack.close()
+                    file = self._reader.open_file(self._layout.get_path(file_index))
+                    stack.callback(file.close)
+                if buffer is None:
+                    buffer = _allocate_huge_page()
+                self._read_chunk(file, chunk, buffer)
+
+    def _plan_chunks(self) -> Iterator[Chunk]:
+        scope = self._scan.request.scope
+        buffer_blocks = _BUFFER_SIZE // self._layout.block_size
+        for file_index in np.unique(scope.extents.starts >> FILE_SHIFT).tolist():
+            start = file_index << FILE_SHIFT
+            for extents in self._plan_file(scope.clip(start, start + BLOCK_MASK + 1), start):
+                page = self._page_blocks
+                aligned = Extents(extents.starts // page * page, -(-extents.ends // page) * page)
+                for chunk in aligned.coalesce().split(
+                    buffer_blocks, buffer_blocks, _READS_PER_CHUNK
+                ):
+                    if self._scan.entry_count >= MAX_ENTRIES:
+                        self._scan.end = chunk[0][0]
+                        return
+                    yield chunk
+
+    def _plan_file(self, scope: Scope, start: int) -> Iterator[Extents]:
+        """Yield the extents to read of the file at address `start`."""
+        layout = self._layout
+        with contextlib.ExitStack() as stack:
+            try:
+                file = self._reader.open_file(layout.get_path(start >> FILE_SHIFT))
+                stack.callback(file.close)
+                end = start + min(file.get_size() // layout.block_size, layout.file_blocks)
+            except (FileNotFoundError, NotADirectoryError):
+                self._add_tail(scope, start, MISSING)
+                return
+            except OSError as error:
+                if error.errno not in _MEDIA_ERRORS:
+                    raise
+                self._add_tail(scope, start, UNREADABLE)
+                return
+            if end < start + layout.file_blocks:
+                self._add_tail(scope, end, MISSING)
+            # A hole in a prefilled range is lost data, and is read like any other block.
+            sparse_start = start + layout.prefill_blocks if self._scan.request.skip_holes else end
+            yield from scope.clip(start, min(sparse_start, end)).iterate_extents()
+            for data in self._find_data(file, scope.extents.clip(sparse_start, end)):
+                for extents in Scope(data, scope.units).iterate_extents():
+                    yield extents.coalesce(_MAX_HOLE_READ_SIZE // layout.block_size)
+
+    def _find_data(self, file: ReplicaFile, extents: Extents) -> Iterator[Extents]:
+        size = self._layout.block_size
+        found: list[tuple[int, int]] = []
+        for cursor, end in zip(extents.starts.tolist(), extents.ends.tolist(), strict=True):
+            file_start = cursor & ~BLOCK_MASK
+            while cursor < end and (data := file.find_data((cursor - file_start) * size)):
+                start = max(cursor, file_start + data[0] // size)
+                cursor = max(start + 1, file_start - (-data[1] // size))
+                if start < end:
+                    found.append((start, min(cursor, end)))
+                if len(found) == _DATA_EXTENTS_PER_STEP:
+                    yield Extents(*np.array(found, np.int64).T)
+                    found = []
+        if found:
+            yield Extents(*np.array(found, np.int64).T)
+
+    def _add_tail(self, scope: Scope, address: int, content: int) -> None:
+        """The file has no readable block from `address` on.
+
+        The cost must not follow its nominal size. So the entries are its prefilled blocks, and the
+        replica set's first absent block. Written blocks differ from the expected tree anyway.
+        """
+        self._scan.set_tail(address, content)
+        file_end = (address & ~BLOCK_MASK) + self._layout.file_blocks
+        tail = Extents(np.array([address]), np.array([file_end]))
+        first = scope.units.intersect(tail, 1).starts
+        prefilled = scope.clip(address).select_prefilled(self._layout).get_addresses()
+        addresses = np.concatenate((first, prefilled))
+        self._scan.add_entries(addresses, np.full(len(addresses), content))
+
+    def _read_chunk(self, file: ReplicaFile, chunk: Chunk, buffer: ByteArray) -> None:
+        size = self._layout.block_size
+        contents = np.empty(sum(count for _, count in chunk), np.int64)
+        index = 0
+        for address, count in chunk:
+            end = index + count
+            self._read_range(file, address, buffer[index * size : end * size], contents[index:end])
+            index = end
+        self._scan.add_chunk(chunk, contents, buffer)
+
+    def _read_range(
+        self, file: ReplicaFile, address: int, buffer: ByteArray, contents: Int64Array
+    ) -> None:
+        """After a media error, bisect the range, so that only the failing blocks are unreadable."""
+        size = self._layout.block_size
+        try:
+            byte_count = file.read_into((address & BLOCK_MASK) * size, buffer)
+        except OSError as error:
+            if error.errno not in _MEDIA_ERRORS:
+                raise
+        else:
+            if byte_count < len(buffer):
+                contents[byte_count // size :] = MISSING
+                buffer = buffer[:byte_count]
+            identify_range(buffer, size, self._layout.run_id, address, contents)
+            return
+        half = len(contents) // self._page_blocks // 2 * self._page_blocks
+        if half:
+            self._read_range(file, address, buffer[: half * size], contents[:half])
+            self._read_range(file, address + half, buffer[half * size :], contents[half:])
+        else:
+            contents[:] = UNREADABLE

@@ -1,0 +1,196 @@
+"""Sets of blocks: sorted extents, restricted to the placement units of one replica set.
+
+A scope names 2 PB in a few kilobytes, because its units are enumerated only on demand.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+from msgspec import Struct
+
+from stamphunt.model.arrays import BoolArray, Int64Array
+from stamphunt.model.layout import FILE_SHIFT, Layout
+from stamphunt.model.placement import Placement, compute_unit
+
+ADDRESS_LIMIT = 1 << 62
+NO_ADDRESSES: Int64Array = np.zeros(0, np.int64)
+
+_EXTENTS_PER_STEP = 4096
+
+
+def expand_ranges(starts: Int64Array, counts: Int64Array) -> Int64Array:
+    """Concatenate `arange(starts[i], starts[i] + counts[i])` for all `i`."""
+    offsets = np.cumsum(counts) - counts
+    return np.repeat(starts - offsets, counts) + np.arange(int(counts.sum()))
+
+
+def merge_addresses(parts: list[Int64Array]) -> Int64Array:
+    """Return the sorted union of `parts`."""
+    # For sorted parts this is many times faster than np.unique, which hashes.
+    addresses = np.sort(np.concatenate([NO_ADDRESSES, *parts]), kind="stable")
+    return addresses[np.diff(addresses, prepend=-1) != 0]
+
+
+class Extents(Struct, array_like=True, eq=False):
+    """Ascending, disjoint, non-empty address ranges [start, end), each within one file."""
+
+    starts: Int64Array
+    ends: Int64Array
+
+    def __len__(self) -> int:
+        return len(self.starts)
+
+    @classmethod
+    def from_addresses(cls, addresses: Int64Array) -> "Extents":
+        return cls(addresses, addresses + 1).coalesce()
+
+    @classmethod
+    def from_files(cls, layout: Layout, block_count: int) -> "Extents":
+        """Return the first `block_count` blocks of every file."""
+        starts = np.arange(layout.file_count if block_count else 0, dtype=np.int64) << FILE_SHIFT
+        return cls(starts, starts + block_count)
+
+    def count_blocks(self) -> int:
+        return int((self.ends - self.starts).sum())
+
+    def get_addresses(self) -> Int64Array:
+        return expand_ranges(self.starts, self.ends - self.starts)
+
+    def contains(self, addresses: Int64Array) -> BoolArray:
+        indexes = np.searchsorted(self.ends, addresses, "right")
+        result: BoolArray = np.append(self.starts, ADDRESS_LIMIT)[indexes] <= addresses
+        return result
+
+    def clip(self, start: int, end: int) -> "Extents":
+        if start >= end:
+            return Extents(NO_ADDRESSES, NO_ADDRESSES)
+        window = slice(
+            np.searchsorted(self.ends, start, "right"), np.searchsorted(self.starts, end)
+        )
+        return Extents(np.maximum(self.starts[window], start), np.minimum(self.ends[window], end))
+
+    def coalesce(self, max_gap: int = 0) -> "Extents":
+        """Join extents that are at most `max_gap` blocks apart. They may overlap."""
+        if not len(self):
+            return self
+        is_break = self.starts[1:] - self.ends[:-1] > max_gap
+        is_break |= self.starts[1:] >> FILE_SHIFT != self.starts[:-1] >> FILE_SHIFT
+        return Extents(self.starts[np.append(True, is_break)], self.ends[np.append(is_break, True)])
+
+    def split(self, buffer_blocks: int, max_blocks: int, max_count: int) -> Iterator["Chunk"]:
+        """Yield chunks of at most `buffer_blocks` in `max_count` ranges of `max_blocks` each."""
+        chunk: Chunk = []
+        free_blocks = buffer_blocks
+        for start, end in zip(self.starts.tolist(), self.ends.tolist(), strict=True):
+            while start < end:
+                count = min(end - start, max_blocks, free_blocks)
+                chunk.append((start, count))
+                start += count
+                free_blocks -= count
+                if not free_blocks or len(chunk) == max_count:
+                    yield chunk
+                    chunk, free_blocks = [], buffer_blocks
+        if chunk:
+            yield chunk
+
+
+Chunk = list[tuple[int, int]]  # (address, block count) of ranges that share one buffer
+
+
+class Units(Struct, array_like=True, eq=False):
+    """The placement units `u` for which `u % period` is in `members`, which is not empty."""
+
+    unit_blocks: int
+    units_per_file: int
+    period: int
+    members: Int64Array
+
+    @classmethod
+    def from_placement(cls, placement: Placement, set_index: int) -> "Units":
+        members = np.flatnonzero(placement.table == set_index)
+        return cls(placement.unit_blocks, placement.units_per_file, len(placement.table), members)
+
+    def contains(self, addresses: Int64Array) -> BoolArray:
+        units = compute_unit(addresses, self.unit_blocks, self.units_per_file)
+        result: BoolArray = self._count_before(units + 1) > self._count_before(units)
+        return result
+
+    def count_blocks(self, extents: Extents) -> int:
+        first, last = extents.starts, extents.ends - 1
+        whole = self._count_before(self._get_units(last) + 1)
+        whole -= self._count_before(self._get_units(first))
+        head = self.contains(first) * self._get_offsets(first)
+        tail = self.contains(last) * (self.unit_blocks - 1 - self._get_offsets(last))
+        return int((whole * self.unit_blocks - head - tail).sum())
+
+    def intersect(self, extents: Extents, limit: int) -> Extents:
+        """Return a prefix of the intersection, of at most `limit` extents. Empty means none."""
+        if len(self.members) == self.period:
+            return Extents(extents.starts[:limit], extents.ends[:limit])
+        first_ranks = self._count_before(self._get_units(extents.starts))
+        counts = self._count_before(self._get_units(extents.ends - 1) + 1) - first_ranks
+        counts = np.diff(np.minimum(np.cumsum(counts), limit), prepend=0)
+        cycles, indexes = np.divmod(expand_ranges(first_ranks, counts), len(self.members))
+        files, units = np.divmod(cycles * self.period + self.members[indexes], self.units_per_file)
+        starts = (files << FILE_SHIFT) + units * self.unit_blocks
+        return Extents(
+            np.maximum(starts, np.repeat(extents.starts, counts)),
+            np.minimum(starts + self.unit_blocks, np.repeat(extents.ends, counts)),
+        ).coalesce()
+
+    def _get_units(self, addresses: Int64Array) -> Int64Array:
+        return compute_unit(addresses, self.unit_blocks, self.units_per_file)
+
+    def _get_offsets(self, addresses: Int64Array) -> Int64Array:
+        return (addresses - (addresses >> FILE_SHIFT << FILE_SHIFT)) % self.unit_blocks
+
+    def _count_before(self, units: Int64Array) -> Int64Array:
+        cycles, phases = np.divmod(units, self.period)
+        result: Int64Array = cycles * len(self.members) + np.searchsorted(self.members, phases)
+        return result
+
+
+ALL_UNITS = Units(1 << FILE_SHIFT, 1, 1, np.zeros(1, np.int64))
+
+
+class Scope(Struct, array_like=True, eq=False):
+    """The blocks that are in `extents` and in `units`."""
+
+    extents: Extents
+    units: Units
+
+    def count_blocks(self) -> int:
+        return self.units.count_blocks(self.extents)
+
+    def contains(self, addresses: Int64Array) -> BoolArray:
+        return self.extents.contains(addresses) & self.units.contains(addresses)
+
+    def clip(self, start: int, end: int = ADDRESS_LIMIT) -> "Scope":
+        return Scope(self.extents.clip(start, end), self.units)
+
+    def select_prefilled(self, layout: Layout) -> "Scope":
+        starts = self.extents.starts
+        limits = (starts >> FILE_SHIFT << FILE_SHIFT) + layout.prefill_blocks
+        ends = np.minimum(self.extents.ends, limits)
+        return Scope(Extents(starts[starts < ends], ends[starts < ends]), self.units)
+
+    def iterate_extents(self) -> Iterator[Extents]:
+        """Yield exactly the blocks of the scope, in ascending steps of bounded size."""
+        remaining = self.extents
+        while len(step := self.units.intersect(remaining, _EXTENTS_PER_STEP)):
+            yield step
+            remaining = remaining.clip(int(step.ends[-1]), ADDRESS_LIMIT)
+
+    def get_addresses(self) -> Int64Array:
+        steps = (step.get_addresses() for step in self.iterate_extents())
+        return np.concatenate([NO_ADDRESSES, *steps])
+
+    def find_end(self, block_count: int) -> int:
+        """Return the address after the first `block_count` blocks; ADDRESS_LIMIT if no more."""
+        for step in self.iterate_extents():
+            totals = np.cumsum(step.ends - step.starts)
+            if totals[-1] > block_count:
+                index = int(np.searchsorted(totals, block_count, "right"))
+                return int(step.ends[index] - (totals[index] - block_count))
+            block_count -= int(totals[-1])
+        return ADDRESS_LIMIT

@@ -1,0 +1,183 @@
+"""One pass of the final audit over a scope, in batches: on the replicas, or through a client."""
+
+import asyncio
+import itertools
+import logging
+import math
+from collections import deque
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+
+from stamphunt.audit.comparison import Comparator, DisturbedError
+from stamphunt.audit.observation import Generation, Observation
+from stamphunt.audit.protocol import ScanRequest
+from stamphunt.audit.replica_sets import ReplicaSet
+from stamphunt.audit.scope import Extents, Scope
+from stamphunt.audit.sources import SourceError, SourceGroup, create_handle
+from stamphunt.model.content import UNREADABLE
+from stamphunt.transport.method import RpcError
+
+logger = logging.getLogger(__name__)
+
+BATCH_BLOCKS = 1 << 18
+
+_BATCH_BYTES = 4 << 30
+_READ_BACK_DIVISOR = 4  # smaller batches spread better over the hosts
+_SERVER_QUEUE_DEPTH = 8
+_SCANS_PER_HOST = 2
+_RETRY_SECONDS = 0.5
+_HOST_PENALTY_SECONDS = 3.0
+_MAX_UNDECIDED_BLOCKS = 1 << 20
+# Work that was repeated this often is no progress, so the deadline also ends a livelock.
+_MAX_ATTEMPTS = 3
+
+_slots = itertools.count(1 << 32)
+
+
+class HostPool:
+    """Spreads the read-back over the client hosts, and rests a host that failed."""
+
+    def __init__(self, host_count: int) -> None:
+        self._free: asyncio.Queue[int] = asyncio.Queue()
+        self.size = host_count * _SCANS_PER_HOST
+        for index in range(self.size):
+            self._free.put_nowait(index % host_count)
+
+    @asynccontextmanager
+    async def reserve_host(self) -> AsyncIterator[int]:
+        host = await self._free.get()
+        delay = 0.0
+        try:
+            yield host
+        except SourceError:
+            delay = _HOST_PENALTY_SECONDS
+            raise
+        finally:
+            asyncio.get_running_loop().call_later(delay, self._free.put_nowait, host)
+
+
+class Sweep:
+    """With `hosts` it reads back the blocks with data. Otherwise it compares all on the replicas."""
+
+    def __init__(
+        self,
+        comparator: Comparator,
+        replica_set: ReplicaSet,
+        scope: Scope,
+        hosts: HostPool | None,
+        extend_deadline: Callable[[float], None],
+    ) -> None:
+        self._comparator = comparator
+        self._faults = comparator.faults
+        self._scope = scope
+        self._hosts = hosts
+        self._extend_deadline = extend_deadline
+        self._slot = next(_slots)
+        self.replica_set = replica_set
+        self.is_read_back = hosts is not None
+        self.total_blocks = scope.count_blocks()
+        self.reset()
+
+    def reset(self) -> None:
+        """Forget all progress. `run` must not be running."""
+        self._cursor = 0
+        self._failure_count = 0
+        self._undecided: deque[tuple[Observation, int]] = deque()
+        self._undecided_count = 0
+        self._passed_count = 0
+        self.read_back_count = 0
+        self.start_seconds = math.inf
+        self.is_complete = False
+        self.problem = ""  # why it does not advance
+
+    def count_pending_blocks(self) -> int:
+        return self.total_blocks - self._passed_count + self._undecided_count
+
+    async def run(self, generation: Generation) -> None:
+        while not self.is_complete:
+            try:
+                has_room = self._undecided_count < _MAX_UNDECIDED_BLOCKS
+                if has_room and self._passed_count < self.total_blocks:
+                    await self._compare_batch(generation)
+                elif self._undecided:
+                    await self._recheck_blocks()
+                else:
+                    self.is_complete = True
+            except (SourceError, DisturbedError, RpcError) as error:
+                if not self._failure_count:
+                    logger.warning("replica set %d: %s", self.replica_set.index, error)
+                self._failure_count += 1
+                self.problem = str(error)
+                await asyncio.sleep(_RETRY_SECONDS)
+            else:
+                self._failure_count = 0
+
+    @asynccontextmanager
+    async def _open_group(self, is_new_work: bool) -> AsyncIterator[SourceGroup]:
+        def note_progress() -> None:
+            if is_new_work and self._failure_count < _MAX_ATTEMPTS:
+                self._extend_deadline(self._faults.get_time())
+
+        if self._hosts is None:
+            yield self._comparator.create_group(self.replica_set, None, note_progress)
+        else:
+            async with self._hosts.reserve_host() as host:
+                yield self._comparator.create_group(self.replica_set, host, note_progress)
+
+    async def _compare_batch(self, generation: Generation) -> None:
+        comparator = self._comparator
+        limit = min(BATCH_BLOCKS, _BATCH_BYTES // comparator.context.spec.layout.block_size)
+        depth = max(2, _SERVER_QUEUE_DEPTH // self.replica_set.sharing_count)
+        remaining = self._scope.clip(self._cursor)
+        async with self._open_group(is_new_work=True) as group:
+            async with comparator.reserve_judges():
+                end, addresses = await comparator.judges.plan_batch(
+                    remaining,
+                    generation,
+                    limit // _READ_BACK_DIVISOR if self.is_read_back else limit,
+                    self.is_read_back,
+                    group.traffic,
+                )
+            scope = remaining.clip(0, end)
+            if self.is_read_back:
+                scope = Scope(Extents.from_addresses(addresses), scope.units)
+            self.problem = ""
+            if len(scope.extents):
+                handle, is_client = create_handle(self._slot), self.is_read_back
+                request = ScanRequest(handle, scope, not is_client, depth, is_client)
+                batch = await comparator.compare(self.replica_set, group, request, generation, True)
+                end = min(end, batch.end)
+                self.read_back_count += len(addresses)
+                self._defer_blocks(batch.undecided, 1)
+        self._cursor = end
+        self._passed_count = self._scope.clip(0, end).count_blocks()
+        self._extend_deadline(self._faults.get_time())
+
+    async def _recheck_blocks(self) -> None:
+        observation, attempt = self._undecided[0]
+        delay = self._comparator.context.spec.contract.heal_window
+        self.problem = "they are being written, or an unknown write may still change them"
+        if self.is_read_back and (observation.contents == UNREADABLE).any():
+            self.problem, delay = "the store answers their reads with errors", _RETRY_SECONDS
+        is_new_work = attempt < _MAX_ATTEMPTS
+        due_seconds = observation.fence.seconds + delay
+        if is_new_work:
+            self._extend_deadline(due_seconds)
+        while (remaining_seconds := due_seconds - self._faults.get_time()) > 0:
+            await asyncio.sleep(remaining_seconds)
+        async with self._open_group(is_new_work) as group:
+            undecided = await self._comparator.recheck(self.replica_set, group, observation)
+        count = len(observation.addresses)
+        self._undecided.popleft()
+        self._undecided_count -= count
+        self.read_back_count += count if self.is_read_back else 0
+        self._defer_blocks(undecided, attempt + 1)
+        if undecided is None or len(undecided.addresses) < count:
+            self._extend_deadline(self._faults.get_time())
+
+    def _defer_blocks(self, observation: Observation | None, attempt: int) -> None:
+        if observation:
+            count = len(observation.addresses)
+            self._undecided.append((observation, attempt))
+            self._undecided_count += count
+            self.read_back_count -= count if self.is_read_back else 0
