@@ -1,0 +1,23 @@
+"""The keys of a scenario's [target] table for the reference store."""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from stamphunt.filestore.bugs import BugName
+from stamphunt.model.scenario import KIB, MIB, Fraction, Scenario, Section, Size
+
+
+class ReferenceOptions(Section, frozen=True, kw_only=True):
+    server_count: Annotated[int, Meta(ge=3, le=1000)] = 9
+    bugs: dict[BugName, Fraction] = {}  # probability per eligible block
+    chunk_size: Size = MIB  # the unit of placement; a chunk holds at least one block
+
+    def __post_init__(self) -> None:
+        if self.chunk_size < 4 * KIB or self.chunk_size.bit_count() != 1:
+            raise ValueError(f"chunk_size={self.chunk_size} is not a power of two of 4KiB or more")
+
+
+def parse_options(scenario: Scenario) -> ReferenceOptions:
+    return msgspec.convert(scenario.target.options, ReferenceOptions)
