@@ -1,20 +1,16 @@
 """A host's own configuration file: the only source of the commands that faults run."""
 
-import difflib
-import re
-import tomllib
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Annotated, Literal
 
-import msgspec
 from msgspec import Meta, Struct, structs
 
 from stamphunt.faults.commands import run_command
 from stamphunt.faults.protocol import FaultError
-from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.roles import Role
 from stamphunt.model.run import RunSpec
+from stamphunt.model.toml_file import load_toml
 
 HookName = Literal[
     "check",
@@ -32,6 +28,7 @@ HookName = Literal[
     "heal",
 ]
 Command = Annotated[str, Meta(min_length=1)] | Annotated[list[str], Meta(min_length=1)]
+_Timeout = Annotated[float, Meta(gt=0, le=1e6, extra={"unit": "duration"})]
 
 
 class HookTable(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -49,14 +46,14 @@ class HookTable(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     reconnect: Command | None = None
     heal: Command | None = None
     fill_file_system: str | None = None  # the mount point that the built-in filler fills
-    timeout_seconds: Annotated[float, Meta(gt=0, le=1e6)] | None = None
+    timeout: _Timeout | None = None
 
 
 class NetworkTable(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     partition: Command
     reconnect: Command
     check: Command | None = None
-    timeout_seconds: Annotated[float, Meta(gt=0, le=1e6)] | None = None
+    timeout: _Timeout | None = None
 
 
 class _HostFile(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -86,7 +83,7 @@ class Hooks:
         try:
             run_command(
                 command,
-                timeout_seconds=self.table.timeout_seconds or _DEFAULT_TIMEOUT_SECONDS,
+                timeout_seconds=self.table.timeout or _DEFAULT_TIMEOUT_SECONDS,
                 variables={**self.variables, "STAMPHUNT_DIRECTION": direction},
                 directory=self.directory,
             )
@@ -119,20 +116,4 @@ class HostConfig:
 
 
 def load_host_config(path: Path | None) -> HostConfig:
-    if path is None:
-        return HostConfig()
-    try:
-        content = msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), _HostFile)
-    except OSError as error:
-        raise ConfigurationError(f"cannot read {path}: {error.strerror}") from error
-    except (UnicodeDecodeError, tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
-        raise ConfigurationError(f"{path}: {error}{_suggest_key(str(error))}") from error
-    return HostConfig(path.absolute(), content)
-
-
-def _suggest_key(message: str) -> str:
-    keys = {*HookTable.__struct_fields__, *_HostFile.__struct_fields__}
-    if unknown := re.search(r"unknown field `(.*?)`", message):
-        for key in difflib.get_close_matches(unknown[1], keys - {unknown[1]}, 1):
-            return f"; did you mean {key!r}?"
-    return ""
+    return HostConfig() if path is None else HostConfig(path.absolute(), load_toml(path, _HostFile))

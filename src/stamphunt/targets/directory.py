@@ -50,17 +50,18 @@ class DirectoryReplicaFile:
 
 
 class DirectoryReplicaReader:
-    """Reads only. If `root` is absent, the storage is unavailable and no file counts as missing."""
+    """Without the directory `root / marker` the storage is unavailable, and no file is missing."""
 
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, marker: str = "") -> None:
         self.root = root
+        self._marker_path = root / marker
 
     def open_file(self, path: str) -> DirectoryReplicaFile:
         try:
             return DirectoryReplicaFile(self.root / path)
         except OSError as error:
-            if not os.path.isdir(self.root):
+            if not os.path.isdir(self._marker_path):
                 raise ReplicaUnavailableError(
-                    f"replica directory {self.root} is not available: {error.strerror}"
+                    f"directory {self._marker_path} is not available: {error.strerror}"
                 ) from error
             raise

@@ -133,7 +133,7 @@ class _Preflight:
             raise ConfigurationError(
                 f"a {'write' if probe.stamp else 'read'} of "
                 f"{self._layout.get_path(self._layout.file_count)} through "
-                f"{self._descriptions[probe.client_index]} failed; the client host's log has the error"
+                f"{self._descriptions[probe.client_index]} failed; see the client host's log"
             )
         return content
 

@@ -1,0 +1,90 @@
+"""Blocking I/O on a mounted file system."""
+
+import contextlib
+import errno
+import os
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Literal
+
+from stamphunt.targets.threaded import WriteRefusedError
+
+SyncMode = Literal["fdatasync", "fsync", "none"]
+
+_MAX_IDLE_DESCRIPTORS = 256
+
+
+class PosixClient:
+    """Implements BlockingClient. It never creates a file, so it cannot fill a bare mount point.
+
+    A descriptor serves one call at a time. The kernel reports a failed write-back once per open
+    file, so on a shared descriptor one thread's sync could consume the error of another's write.
+    """
+
+    def __init__(self, mount: Path, sync: SyncMode, direct_io: bool) -> None:
+        self._mount = mount
+        self._sync = sync
+        self._flags = os.O_RDWR | (os.O_DIRECT if direct_io else 0)
+        self._idle: dict[str, list[int]] = {}  # by path, least recently used first
+        self._idle_count = 0
+        self._lock = threading.Lock()
+
+    def write(self, path: str, offset: int, data: memoryview) -> int:
+        with self._borrow_descriptor(path) as descriptor:
+            try:
+                count = os.pwrite(descriptor, data, offset)
+            except OSError as error:
+                if error.errno in (errno.ENOSPC, errno.EDQUOT):
+                    raise WriteRefusedError from error
+                raise
+            # An error from here on, ENOSPC included, does not tell whether the bytes were stored.
+            if self._sync != "none":
+                (os.fsync if self._sync == "fsync" else os.fdatasync)(descriptor)
+            return count
+
+    def read_into(self, path: str, offset: int, buffer: memoryview) -> int:
+        with self._borrow_descriptor(path) as descriptor:
+            return os.preadv(descriptor, [buffer], offset)
+
+    def close(self) -> None:
+        for path in list(self._idle):
+            self._close_idle(path)
+
+    @contextlib.contextmanager
+    def _borrow_descriptor(self, path: str) -> Iterator[int]:
+        descriptor = self._take_idle(path)
+        if descriptor is None:
+            descriptor = os.open(self._mount / path, self._flags)
+        try:
+            yield descriptor
+        except Exception:
+            # A descriptor may stay broken after its server is back, and so may its siblings.
+            _close_descriptor(descriptor)
+            self._close_idle(path)
+            raise
+        with self._lock:
+            self._idle[path] = [*self._idle.pop(path, []), descriptor]
+            self._idle_count += 1
+            oldest = next(iter(self._idle)) if self._idle_count > _MAX_IDLE_DESCRIPTORS else None
+        if oldest is not None:
+            self._close_idle(oldest)
+
+    def _take_idle(self, path: str) -> int | None:
+        with self._lock:
+            if path not in self._idle:
+                return None
+            self._idle_count -= 1
+            return self._idle[path].pop() if len(self._idle[path]) > 1 else self._idle.pop(path)[0]
+
+    def _close_idle(self, path: str) -> None:
+        with self._lock:
+            descriptors = self._idle.pop(path, [])
+            self._idle_count -= len(descriptors)
+        for descriptor in descriptors:
+            _close_descriptor(descriptor)
+
+
+def _close_descriptor(descriptor: int) -> None:
+    with contextlib.suppress(OSError):  # close(2) releases the descriptor also when it fails
+        os.close(descriptor)
