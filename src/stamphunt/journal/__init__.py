@@ -1,1 +1,1 @@
-"""The sharded, replicated record log."""
+"""The sharded, replicated log of records, and replicated files. See docs/journal.md."""

@@ -1,0 +1,16 @@
+"""Errors that callers of the journal handle."""
+
+
+class HistoryLostError(Exception):
+    """The records from the requested position up to `resume_position` are lost for good."""
+
+    def __init__(self, resume_position: int) -> None:
+        super().__init__(resume_position)
+        self.resume_position = resume_position
+
+    def __str__(self) -> str:
+        return f"journal records before position {self.resume_position} are lost"
+
+
+class BlobUnavailableError(Exception):
+    """The blob does not exist, or no reachable node has an intact copy."""

@@ -1,0 +1,125 @@
+"""The writer of one open segment. A record is committed when every member has it on disk."""
+
+import asyncio
+import logging
+from bisect import bisect_right
+from collections import deque
+from dataclasses import dataclass
+from functools import partial
+
+from stamphunt.journal.catalog import Segment
+from stamphunt.journal.peers import Peers
+from stamphunt.journal.protocol import REPLICATE, ReplicateRequest
+from stamphunt.journal.replica import Replica
+from stamphunt.model.records import RECORD_SIZE
+from stamphunt.transport.method import RemoteError
+
+logger = logging.getLogger(__name__)
+
+_MAX_BATCHES_IN_FLIGHT = 2
+_BATCH_BYTES = 2 << 20
+_COMMIT_TIME_RESOLUTION_SECONDS = 0.005
+_MAX_COMMIT_TIMES = 1 << 14
+
+_Append = tuple[bytes, asyncio.Future[int]]
+
+
+@dataclass(slots=True)
+class _Batch:
+    appends: list[_Append]
+    missing_count: int  # of acknowledgements
+
+
+class Leader:
+    """Once stopped, it stays stopped: the records that it accepted form a prefix per client."""
+
+    def __init__(self, segment: Segment, replica: Replica, peers: Peers) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._replica = replica
+        self._followers = [
+            (peers.get_connection(member.node), member.incarnation)
+            for member in segment.members[1:]
+        ]
+        self._queue: deque[_Append] = deque()
+        self._batches: deque[_Batch] = deque()
+        self._is_send_scheduled = False
+        self._next_offset = 0
+        self._commit_times: list[tuple[int, float]] = []  # by first position
+        self.segment = segment
+        self.committed_position = segment.start
+        self.changed = asyncio.Event()  # pulsed by each commit and by `stop`
+        self.is_stopped = False
+
+    def append(self, data: bytes) -> asyncio.Future[int]:
+        future: asyncio.Future[int] = self._loop.create_future()
+        self._queue.append((data, future))
+        if not self._is_send_scheduled and len(self._batches) < _MAX_BATCHES_IN_FLIGHT:
+            self._is_send_scheduled = True
+            self._loop.call_soon(self._send_queue)
+        return future
+
+    def get_age_seconds(self, position: int) -> float:
+        """Return the time since `position` was committed; a lower bound for old positions."""
+        if not self._commit_times:
+            return 0.0
+        index = bisect_right(self._commit_times, position, key=lambda entry: entry[0])
+        return self._loop.time() - self._commit_times[max(index - 1, 0)][1]
+
+    def stop(self, reason: object) -> None:
+        if self.is_stopped:
+            return
+        logger.info("stopped leading segment %s: %s", self.segment.id, reason)
+        self.is_stopped = True
+        for appends in (*(batch.appends for batch in self._batches), self._queue):
+            for _, future in appends:
+                future.set_exception(RemoteError(f"segment {self.segment.id} is closed"))
+        self._batches.clear()
+        self._queue.clear()
+        self.changed.set()
+
+    def _send_queue(self) -> None:
+        self._is_send_scheduled = False
+        queue = self._queue
+        while queue and len(self._batches) < _MAX_BATCHES_IN_FLIGHT:
+            appends = [queue.popleft()]
+            size = len(appends[0][0])
+            while queue and (size := size + len(queue[0][0])) <= _BATCH_BYTES:
+                appends.append(queue.popleft())
+            self._send_batch(_Batch(appends, len(self.segment.members)))
+
+    def _send_batch(self, batch: _Batch) -> None:
+        self._batches.append(batch)
+        data = b"".join([data for data, _ in batch.appends])
+        offsets = self._next_offset, self.committed_position - self.segment.start
+        self._next_offset += len(data) // RECORD_SIZE
+        handle_reply = partial(self._handle_reply, batch)
+        for connection, incarnation in self._followers:
+            request = ReplicateRequest(self.segment.id, incarnation, *offsets, data)
+            connection.call(REPLICATE, request, None).add_done_callback(handle_reply)
+        request = ReplicateRequest(self.segment.id, self._replica.incarnation, *offsets, data)
+        try:
+            self._replica.replicate(request).add_done_callback(handle_reply)
+        except RemoteError as error:
+            self.stop(error)
+
+    def _handle_reply(self, batch: _Batch, reply: asyncio.Future[None]) -> None:
+        if error := reply.exception():
+            self.stop(error)
+            return
+        batch.missing_count -= 1
+        while self._batches and self._batches[0].missing_count == 0:
+            self._commit_batch(self._batches.popleft())
+        self._send_queue()
+
+    def _commit_batch(self, batch: _Batch) -> None:
+        position, now, times = self.committed_position, self._loop.time(), self._commit_times
+        if not times or now - times[-1][1] >= _COMMIT_TIME_RESOLUTION_SECONDS:
+            times.append((position, now))
+            if len(times) > _MAX_COMMIT_TIMES:
+                del times[: _MAX_COMMIT_TIMES // 4]
+        for data, future in batch.appends:
+            future.set_result(position)
+            position += len(data) // RECORD_SIZE
+        self.committed_position = position
+        self.changed.set()
+        self.changed.clear()

@@ -1,0 +1,104 @@
+"""The journal's messages. A position counts records in a shard, an offset in a segment."""
+
+from msgspec import Struct
+
+from stamphunt.transport.method import Method
+
+LOCATE_WAIT_SECONDS = 1.0
+
+SegmentId = tuple[int, int]  # shard, epoch
+
+
+def get_node_name(node: int) -> str:
+    return f"journal-{node}"
+
+
+def list_nodes_from(first: int, node_count: int) -> list[int]:
+    """Return all node indexes in ring order."""
+    return [(first + step) % node_count for step in range(node_count)]
+
+
+class Message(Struct, frozen=True, array_like=True, gc=False):
+    pass
+
+
+class LocateRequest(Message, frozen=True):
+    shard: int
+    minimum_epoch: int
+    committed_position: int  # the highest that the client has seen; exposes old disks
+
+
+class AppendRequest(Message, frozen=True):
+    shard: int
+    epoch: int
+    data: bytes
+
+
+class ReadRequest(Message, frozen=True):
+    shard: int
+    position: int
+    max_records: int
+    wait_seconds: float
+
+
+class ReadResponse(Message, frozen=True):
+    data: bytes
+    committed_position: int
+    age_seconds: float = 0.0
+    resume_position: int | None = None  # set if the requested records are lost
+
+
+class NodeStatus(Message, frozen=True):
+    incarnation: int  # random, new at each start of the process
+    is_writable: bool
+    epochs: list[int]  # the highest known, by shard
+    led_shards: list[int]
+    supported_shards: list[int]  # whose leader this node hears directly
+
+
+class ReplicateRequest(Message, frozen=True):
+    segment: SegmentId
+    incarnation: int  # of the receiver, when the segment was opened
+    offset: int
+    committed_offset: int
+    data: bytes  # whole appends
+
+
+class FenceRequest(Message, frozen=True):
+    segment: SegmentId
+    incarnation: int  # of the receiver, when the segment was opened
+    committed_offset: int
+
+
+class FenceResponse(Message, frozen=True):
+    length: int  # durable here, and the end of an append
+    committed_offset: int
+    is_continuous: bool  # the process has run since the segment was opened
+    is_intact: bool  # nothing shows that the copy is damaged, old or from another disk
+
+
+class FetchRequest(Message, frozen=True):
+    segment: SegmentId
+    offset: int
+    max_records: int
+
+
+class StoreRequest(Message, frozen=True):
+    segment: SegmentId
+    offset: int  # the start of a chunk
+    boundary: int
+    data: bytes
+
+
+# Clients to nodes. LOCATE waits until the node leads the shard, and returns the epoch or None.
+LOCATE: Method[LocateRequest, int | None] = Method("journal.locate", LocateRequest, int | None)
+APPEND: Method[AppendRequest, int] = Method("journal.append", AppendRequest, int)
+READ: Method[ReadRequest, ReadResponse] = Method("journal.read", ReadRequest, ReadResponse)
+
+# Between nodes.
+GET_STATUS: Method[None, NodeStatus] = Method("journal.get_status", None, NodeStatus)
+REPLICATE: Method[ReplicateRequest, None] = Method("journal.replicate", ReplicateRequest, None)
+FENCE: Method[FenceRequest, FenceResponse] = Method("journal.fence", FenceRequest, FenceResponse)
+FETCH: Method[FetchRequest, bytes] = Method("journal.fetch", FetchRequest, bytes)
+STORE: Method[StoreRequest, None] = Method("journal.store", StoreRequest, None)
+HAS_SEGMENT: Method[SegmentId, bool] = Method("journal.has_segment", SegmentId, bool)

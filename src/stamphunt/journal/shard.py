@@ -1,0 +1,240 @@
+"""One node's part in one shard: deciding when to open a segment, and serving clients."""
+
+import asyncio
+import logging
+from contextlib import suppress
+
+from stamphunt.journal.catalog import Catalog, Head, Member, Segment
+from stamphunt.journal.chunks import BLOCK_RECORDS
+from stamphunt.journal.fetcher import Fetcher
+from stamphunt.journal.leader import Leader
+from stamphunt.journal.peers import Peers
+from stamphunt.journal.protocol import (
+    LOCATE_WAIT_SECONDS,
+    AppendRequest,
+    LocateRequest,
+    ReadRequest,
+    ReadResponse,
+    list_nodes_from,
+)
+from stamphunt.journal.recovery import Recovery
+from stamphunt.journal.replica import Replica
+from stamphunt.journal.settings import COPY_COUNT, MINIMUM_COPY_COUNT, Settings
+from stamphunt.metadata.store import MetadataStore, MetadataUnavailableError
+from stamphunt.model.records import RECORD_SIZE
+from stamphunt.transport.method import RemoteError, RpcError
+
+logger = logging.getLogger(__name__)
+
+_MAX_READ_RECORDS = 1 << 18
+_RETRY_SECONDS = 0.1
+
+
+class Shard:
+    def __init__(
+        self,
+        index: int,
+        metadata: MetadataStore,
+        replica: Replica,
+        peers: Peers,
+        settings: Settings,
+    ) -> None:
+        self._replica = replica
+        self._peers = peers
+        self._settings = settings
+        self._fetcher = Fetcher(peers, settings)
+        self._recovery = Recovery(peers, self._fetcher, settings)
+        self._preferred_nodes = list_nodes_from(index, peers.node_count)
+        self._leader: Leader | None = None  # of `epoch`, possibly stopped
+        self._leader_started = asyncio.Event()
+        self._change_needed = asyncio.Event()
+        self._leaderless_since = 0.0  # on the peers' clock
+        self._committed_position = 0  # the highest that this node has heard of
+        self.index = index
+        self.catalog = Catalog(metadata, index)
+        self.epoch = 0  # the highest that this node has heard of
+        self.is_supported = False  # a usable leader is heard directly
+
+    def get_active_leader(self) -> Leader | None:
+        return self._leader if self._leader and not self._leader.is_stopped else None
+
+    async def locate_leader(self, request: LocateRequest) -> int | None:
+        self._committed_position = max(self._committed_position, request.committed_position)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(LOCATE_WAIT_SECONDS):
+                while not (self.get_active_leader() and self.epoch >= request.minimum_epoch):
+                    await self._leader_started.wait()
+                return self.epoch
+        return None
+
+    def append(self, request: AppendRequest) -> asyncio.Future[int]:
+        leader = self._leader
+        if leader is None or leader.is_stopped or request.epoch != self.epoch:
+            raise RemoteError(f"not the leader of shard {self.index} in epoch {request.epoch}")
+        if len(request.data) % RECORD_SIZE:
+            raise RemoteError(f"{len(request.data)} bytes are not a whole number of records")
+        return leader.append(request.data)
+
+    async def read(self, request: ReadRequest) -> ReadResponse:
+        if (leader := self.get_active_leader()) is None:
+            raise RemoteError(f"not the leader of shard {self.index}")
+        position = request.position
+        if position >= leader.committed_position and request.wait_seconds > 0:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(request.wait_seconds):
+                    while position >= leader.committed_position and not leader.is_stopped:
+                        await leader.changed.wait()
+        committed = leader.committed_position
+        if position >= committed or request.max_records <= 0:
+            return ReadResponse(b"", committed)
+        segment, end = leader.segment, committed
+        if position < segment.start:
+            try:
+                segment = await self.catalog.find_segment(position)
+            except MetadataUnavailableError as error:
+                raise RemoteError(str(error)) from error
+            end = segment.start + segment.length
+        if position >= end:
+            return ReadResponse(b"", committed, resume_position=segment.next_start)
+        offset = position - segment.start
+        count = min(end - position, request.max_records, _MAX_READ_RECORDS)
+        data = await self._fetcher.fetch_records(segment, offset, count)
+        if data is None:
+            raise RemoteError(f"no reachable node has {position=} of shard {self.index}")
+        if not data:
+            step = min(BLOCK_RECORDS, self._settings.chunk_records)
+            resume_position = min(position + step - offset % step, end)
+            return ReadResponse(b"", committed, resume_position=resume_position)
+        return ReadResponse(data, committed, leader.get_age_seconds(position))
+
+    def review_leadership(self) -> None:
+        """Call after each update of the peers' view."""
+        statuses = self._peers.statuses.values()
+        self._learn_epoch(max(status.epochs[self.index] for status in statuses))
+        leader_node = self._find_leader_node()
+        self.is_supported = leader_node is not None and leader_node in self._list_candidates()
+        # A peer's support keeps a node that has lost only its own link to the leader from
+        # deposing it again and again.
+        is_supported_by_peer = any(
+            self.index in status.supported_shards and status.epochs[self.index] == self.epoch
+            for node, status in self._peers.statuses.items()
+            if node != self._peers.own_index
+        )
+        if self.is_supported or is_supported_by_peer:
+            self._leaderless_since = self._peers.clock + self._settings.tick_seconds / 2
+        if self._should_open_segment():
+            self._change_needed.set()
+
+    async def run_changes(self) -> None:
+        while True:
+            await self._change_needed.wait()
+            try:
+                await self._open_segment()
+            except (MetadataUnavailableError, RpcError) as error:
+                logger.warning("cannot open a segment of shard %d: %s", self.index, error)
+            if not self.get_active_leader():
+                await asyncio.sleep(_RETRY_SECONDS)
+            self._change_needed.clear()
+
+    async def run_watermarks(self, interval_seconds: float) -> None:
+        saved_position = 0
+        while True:
+            await asyncio.sleep(interval_seconds)
+            if self._leader and (position := self._leader.committed_position) > saved_position:
+                with suppress(MetadataUnavailableError):
+                    await self.catalog.save_watermark(position)
+                    saved_position = position
+
+    def _learn_epoch(self, epoch: int) -> None:
+        if epoch > self.epoch:
+            self.epoch = epoch
+            self.is_supported = False
+            self._replica.fence_epochs(self.index, epoch - 1)
+            # The new leader gets time to be heard.
+            self._leaderless_since = self._peers.clock + self._peers.get_timeout_seconds()
+            if self._leader:
+                self._leader.stop(f"epoch {epoch} has begun")
+                self._leader = None
+
+    def _find_leader_node(self) -> int | None:
+        if self._leader:
+            return None if self._leader.is_stopped else self._peers.own_index
+        for node, status in self._peers.statuses.items():
+            if self.index in status.led_shards and status.epochs[self.index] == self.epoch:
+                return node
+        return None
+
+    def _list_candidates(self) -> list[int]:
+        """Return the nodes that may be members, in the order in which they should lead."""
+        healthy_nodes = self._peers.healthy_nodes
+        nodes = healthy_nodes if len(healthy_nodes) >= MINIMUM_COPY_COUNT else self._peers.statuses
+        return [node for node in self._preferred_nodes if node in nodes]
+
+    def _should_open_segment(self) -> bool:
+        peers, candidates = self._peers, self._list_candidates()
+        if peers.own_index not in candidates or len(candidates) < MINIMUM_COPY_COUNT:
+            return False
+        if leader := self.get_active_leader():
+            return self._has_better_members(leader.segment, candidates)
+        if self._leader:
+            return True
+        if peers.clock < self._settings.stability_seconds and len(candidates) < peers.node_count:
+            self._leaderless_since = peers.clock + self._settings.tick_seconds
+            return False  # the other nodes may be starting too
+        rank = candidates.index(peers.own_index)
+        if peers.clock >= self._leaderless_since + rank * self._settings.election_step_seconds:
+            return True
+        leader_node = self._find_leader_node()
+        return (
+            peers.own_index == self._preferred_nodes[0]
+            and leader_node is not None
+            and peers.is_stable(peers.own_index)
+            and peers.is_stable(leader_node)
+        )
+
+    def _has_better_members(self, segment: Segment, candidates: list[int]) -> bool:
+        statuses = self._peers.statuses
+        for member in segment.members:
+            is_candidate = member.node in candidates
+            if not is_candidate or statuses[member.node].incarnation != member.incarnation:
+                return True
+        return len(segment.members) < min(COPY_COUNT, sum(map(self._peers.is_stable, candidates)))
+
+    def _choose_members(self) -> tuple[Member, ...]:
+        peers, candidates = self._peers, self._list_candidates()
+        ring = list_nodes_from(peers.own_index, peers.node_count)
+        followers = [node for node in ring[1:] if node in candidates]
+        followers.sort(key=lambda node: not peers.is_stable(node))
+        nodes = [peers.own_index, *followers][:COPY_COUNT]
+        return tuple(Member(node, peers.statuses[node].incarnation) for node in nodes)
+
+    async def _open_segment(self) -> None:
+        """Seal the open segment and become the leader of the next, with one compare-and-swap."""
+        # This read comes first so that a working segment is not fenced during a metadata outage.
+        head, version, watermark = await self.catalog.load_state()
+        epoch = head.open.epoch if head else 0
+        self._learn_epoch(epoch)
+        if epoch != self.epoch or not self._should_open_segment():
+            return
+        previous = None
+        if head:
+            await self.catalog.save_previous(head)
+            committed = max(watermark, self._committed_position)
+            if self._leader:
+                self._leader.stop("its members change")
+                committed = max(committed, self._leader.committed_position)
+            sealed = await self._recovery.seal_segment(head.open, committed)
+            if sealed is None:
+                return
+            previous = sealed if sealed.next_start > sealed.start else head.previous
+        members = self._choose_members()
+        if len(members) < MINIMUM_COPY_COUNT:
+            return
+        segment = Segment(self.index, epoch + 1, previous.next_start if previous else 0, members)
+        is_elected = await self.catalog.replace_head(version, Head(segment, previous))
+        self._learn_epoch(segment.epoch)
+        if is_elected and self.epoch == segment.epoch:
+            logger.info("leading %s", segment)
+            self._leader = Leader(segment, self._replica, self._peers)
+            self._leader_started.set()
+            self._leader_started.clear()

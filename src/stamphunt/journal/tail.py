@@ -1,0 +1,69 @@
+"""The records of a segment that a node holds in memory until they are in chunk files."""
+
+import asyncio
+from collections import defaultdict, deque
+from dataclasses import dataclass, field
+
+from stamphunt.journal.protocol import SegmentId
+from stamphunt.journal.wal import Frame
+from stamphunt.model.records import RECORD_SIZE
+
+
+@dataclass(eq=False)
+class Tail:
+    """Integers are offsets. Invariant: start <= flushed <= durable <= written <= end."""
+
+    segment: SegmentId
+    start: int = 0  # of `data`
+    flushed: int = 0  # in chunk files
+    durable: int = 0  # in the write-ahead log
+    written: int = 0  # handed to the write-ahead log
+    boundary: int = 0  # the last durable end of an append
+    committed: int = 0  # as last heard from the leader
+    is_closed: bool = False  # no more records are accepted or acknowledged
+    data: bytearray = field(default_factory=bytearray)
+    waiters: deque[tuple[int, asyncio.Future[None]]] = field(default_factory=deque)  # by end
+
+    @property
+    def end(self) -> int:
+        return self.start + len(self.data) // RECORD_SIZE
+
+    def get_records(self, start: int, end: int) -> bytes:
+        first, last = (start - self.start) * RECORD_SIZE, (end - self.start) * RECORD_SIZE
+        return bytes(memoryview(self.data)[first:last])
+
+    def take_frame(self, max_records: int) -> Frame:
+        offset = self.written
+        self.written = min(self.end, offset + max_records)
+        ends = (end for end, _ in reversed(self.waiters) if end <= self.written)
+        boundary = next(ends, self.boundary)
+        return Frame(self.segment, offset, boundary, self.get_records(offset, self.written))
+
+    def acknowledge_frame(self, frame: Frame) -> None:
+        self.durable, self.boundary = self.written, frame.boundary
+        while self.waiters and self.waiters[0][0] <= self.durable:
+            self.waiters.popleft()[1].set_result(None)
+
+    def discard_before(self, offset: int) -> None:
+        if offset > self.start:
+            del self.data[: (offset - self.start) * RECORD_SIZE]
+            self.start = offset
+
+
+def rebuild_tails(frames_by_extent: list[list[Frame]]) -> list[dict[Tail, int]]:
+    """Join replayed frames into closed tails. Return, per extent, how far each tail extends."""
+    frames_by_segment = defaultdict(list)
+    for extent, frames in enumerate(frames_by_extent):
+        for frame in frames:
+            frames_by_segment[frame.segment].append((frame.offset, extent, frame))
+    pins: list[dict[Tail, int]] = [{} for _ in frames_by_extent]
+    for segment, entries in frames_by_segment.items():
+        entries.sort(key=lambda entry: entry[0])
+        boundary = max(frame.boundary for _, _, frame in entries)
+        tail = None
+        for offset, extent, frame in entries:
+            if tail is None or offset != tail.durable:
+                tail = Tail(segment, offset, offset, boundary=boundary, is_closed=True)
+            tail.data += frame.data
+            tail.durable = tail.written = pins[extent][tail] = tail.end
+    return pins
