@@ -11,7 +11,9 @@ from stamphunt.model.scenario import KIB, MIB, Fraction, Scenario, Section, Size
 
 class ReferenceOptions(Section, frozen=True, kw_only=True):
     server_count: Annotated[int, Meta(ge=3, le=1000)] = 9
-    bugs: dict[BugName, Fraction] = {}  # probability per eligible block
+    bugs: dict[BugName, Fraction] = msgspec.field(
+        default_factory=dict
+    )  # probability per eligible block
     chunk_size: Size = MIB  # the unit of placement; a chunk holds at least one block
 
     def __post_init__(self) -> None:

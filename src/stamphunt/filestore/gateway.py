@@ -1,0 +1,197 @@
+"""The process `gateway-N`: batches the operations of a host's sessions to the primaries."""
+
+import asyncio
+import time
+from collections import deque
+from typing import NamedTuple
+
+from stamphunt.filestore.failure_detector import query_server, wait_for_event
+from stamphunt.filestore.messages import (
+    COMPLETE,
+    EXECUTE,
+    LOCATE,
+    MAX_PAYLOAD_BYTES,
+    MAX_READ_BYTES,
+    SUBMIT,
+    Kind,
+    Operation,
+    Result,
+    Status,
+)
+from stamphunt.filestore.topology import Topology, get_server_name
+from stamphunt.runtime.context import NodeContext
+from stamphunt.transport.connection import Connection
+from stamphunt.transport.method import ConnectError, RpcError
+
+_CONNECT_TIMEOUT_SECONDS = 1.0
+_SUSPICION_SECONDS = 0.2  # without a reply, before the other replicas are asked for the primary
+_REPLY_TIMEOUT_SECONDS = 30.0
+_RETRY_TIMEOUT_SECONDS = 5.0  # after this, an operation that must be sent again fails instead
+_MIN_LOCATE_SECONDS = 0.05
+_MAX_LOCATE_SECONDS = 0.5
+_MAX_BATCH_OPERATIONS = 4096
+
+
+class _Entry(NamedTuple):
+    operation: Operation
+    session: Connection
+    deadline: float
+
+
+class _Route:
+    """The queue of one group. One batch is in flight, so batches grow with the load."""
+
+    def __init__(self, context: NodeContext, members: list[int]) -> None:
+        self._network = context.network
+        self._block_size = context.spec.layout.block_size
+        self._members = members
+        self._epoch, self._primary = 0, members[0]
+        self._connection: Connection | None = None
+        self._has_write_error = False
+        self._watcher: asyncio.Task[None] | None = None
+        self.queue: deque[_Entry] = deque()
+        self.has_queued = asyncio.Event()
+
+    async def run(self) -> None:
+        loop = asyncio.get_running_loop()
+        locate_seconds = _MIN_LOCATE_SECONDS
+        while True:
+            await self.has_queued.wait()
+            batch = self._take_batch()
+            timer = loop.call_later(_SUSPICION_SECONDS, self._start_watcher)
+            results = await self._send_batch([entry.operation for entry in batch])
+            timer.cancel()
+            if self._watcher is not None:
+                self._watcher.cancel()
+                self._watcher = None
+            retries = _complete_entries(batch, results)
+            if retries:
+                self.queue.extendleft(reversed(retries))
+                self._expire_entries()
+                await self._locate_primary(locate_seconds)
+                locate_seconds = min(2 * locate_seconds, _MAX_LOCATE_SECONDS)
+            else:
+                locate_seconds = _MIN_LOCATE_SECONDS
+            if not self.queue:
+                self.has_queued.clear()
+
+    def _take_batch(self) -> list[_Entry]:
+        batch: list[_Entry] = []
+        read_bytes = written_bytes = 0
+        while self.queue and len(batch) < _MAX_BATCH_OPERATIONS:
+            operation = self.queue[0].operation
+            written_bytes += len(operation.data)
+            if operation.kind is Kind.READ:
+                read_bytes += operation.block_count * self._block_size
+            if batch and (written_bytes > MAX_PAYLOAD_BYTES or read_bytes > MAX_READ_BYTES):
+                break
+            batch.append(self.queue.popleft())
+        return batch
+
+    async def _send_batch(self, operations: list[Operation]) -> list[Result]:
+        if self._connection is not None and self._connection.is_closed:
+            self._connection, self._has_write_error = None, True
+        # As after a failed writeback in a file system, a lost connection fails the next writes
+        # even if none was in flight. So a killed primary causes unknown writes at any load.
+        if self._has_write_error and any(op.kind is Kind.WRITE for op in operations):
+            return self._fail_batch(operations)
+        if self._connection is None:
+            primary = self._primary
+            try:
+                name = get_server_name(primary)
+                self._connection = await self._network.connect(name, _CONNECT_TIMEOUT_SECONDS)
+            except ConnectError:
+                return [Result(operation.id, Status.RETRY) for operation in operations]
+            if primary != self._primary:
+                self._disconnect()
+                return [Result(operation.id, Status.RETRY) for operation in operations]
+        try:
+            return await self._connection.call(EXECUTE, operations, _REPLY_TIMEOUT_SECONDS)
+        except RpcError:
+            self._disconnect()
+            self._has_write_error = True
+            return self._fail_batch(operations)
+
+    def _fail_batch(self, operations: list[Operation]) -> list[Result]:
+        """A write that may have reached a primary is never sent again."""
+        results = []
+        for operation in operations:
+            is_write = operation.kind is Kind.WRITE
+            self._has_write_error &= not is_write
+            results.append(Result(operation.id, Status.UNKNOWN if is_write else Status.RETRY))
+        return results
+
+    def _disconnect(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+            self._connection = None
+
+    def _expire_entries(self) -> None:
+        now = time.monotonic()
+        expired = []
+        while self.queue and self.queue[0].deadline < now:
+            expired.append(self.queue.popleft())
+        _complete_entries(expired, [Result(e.operation.id, Status.UNKNOWN) for e in expired])
+
+    def _start_watcher(self) -> None:
+        self._watcher = asyncio.create_task(self._watch_primary())
+
+    async def _watch_primary(self) -> None:
+        while True:
+            await self._locate_primary(2 * _MAX_LOCATE_SECONDS)
+
+    async def _locate_primary(self, wait_seconds: float) -> None:
+        """Return when a replica knows a later epoch, or after `wait_seconds`."""
+        request = self._members[0], self._epoch, wait_seconds
+        has_new_epoch = asyncio.Event()
+
+        async def query_member(index: int) -> None:
+            leader = await query_server(self._network, index, LOCATE, request)
+            if leader is not None and leader[0] > self._epoch:
+                if leader[1] != self._primary:
+                    self._has_write_error |= bool(self._connection and self._connection.is_closed)
+                    self._disconnect()
+                self._epoch, self._primary = leader
+                has_new_epoch.set()
+
+        queries = [asyncio.create_task(query_member(index)) for index in self._members]
+        try:
+            await wait_for_event(has_new_epoch, wait_seconds)
+        finally:
+            for query in queries:
+                query.cancel()
+
+
+def _complete_entries(entries: list[_Entry], results: list[Result]) -> list[_Entry]:
+    """Send the final results to their sessions, and return the entries to send again."""
+    retries = []
+    completions: dict[Connection, list[Result]] = {}
+    for entry, result in zip(entries, results, strict=True):
+        if result.status is Status.RETRY:
+            retries.append(entry)
+        else:
+            completions.setdefault(entry.session, []).append(result)
+    for session, session_results in completions.items():
+        session.notify(COMPLETE, session_results)
+    return retries
+
+
+async def run_gateway(context: NodeContext) -> None:
+    routes = [_Route(context, members) for members in Topology(context.spec).compute_groups()]
+
+    def enqueue_operations(operations: list[Operation], session: Connection) -> None:
+        deadline = time.monotonic() + _RETRY_TIMEOUT_SECONDS
+        for operation in operations:
+            route = routes[operation.group_index]
+            route.queue.append(_Entry(operation, session, deadline))
+            route.has_queued.set()
+
+    context.network.register(SUBMIT, enqueue_operations)
+    context.metrics.add_gauge(
+        "filestore_queued_operations",
+        "Operations that wait in the gateway",
+        lambda: sum(len(route.queue) for route in routes),
+    )
+    async with asyncio.TaskGroup() as tasks:
+        for route in routes:
+            tasks.create_task(route.run())

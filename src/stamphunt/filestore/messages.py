@@ -1,0 +1,110 @@
+"""The reference store's RPC methods. Addresses are those of `model.layout`."""
+
+from enum import IntEnum
+
+from msgspec import Struct
+
+from stamphunt.transport.method import Method
+
+# The limit on one operation, and on the written and the copied bytes of one round.
+MAX_PAYLOAD_BYTES = 1 << 20
+# The limit on the bytes that one batch or one round reads.
+MAX_READ_BYTES = 4 << 20
+LAST_SEQUENCE = (1 << 63) - 1
+
+Extent = tuple[int, int]  # first address, block count
+Write = tuple[int, bytes]  # first address, whole blocks
+
+
+class Kind(IntEnum):
+    READ = 0
+    WRITE = 1
+    FENCE = 2  # rejects the session's writes to the group up to and including `sequence`
+
+
+class Status(IntEnum):
+    UNKNOWN = 0
+    OK = 1
+    REFUSED = 2  # no replica has logged the write, because one of them has no space for it
+    RETRY = 3  # sending the operation again is safe; only gateways see this
+
+
+class Operation(Struct, array_like=True, gc=False):
+    id: int  # unique in its connection to the gateway
+    group_index: int
+    kind: Kind
+    address: int
+    block_count: int
+    session_id: int
+    sequence: int
+    data: bytes = b""
+
+
+class Result(Struct, array_like=True, gc=False):
+    id: int
+    status: Status
+    server_index: int = -1
+    data: bytes = b""
+
+
+class Trim(IntEnum):
+    """Which replicas were identical, durably, at the start of a round."""
+
+    NONE = 0
+    IN_SYNC = 1
+    ALL = 2
+
+
+class Change(Struct, array_like=True, gc=False):
+    """One atomic change of one replica, which is one record of the write-ahead log."""
+
+    group_index: int
+    trim: Trim
+    writes: list[Write]
+    fences: dict[int, int]  # sequence by session ID
+
+
+class Round(Struct, array_like=True, gc=False):
+    change: Change
+    copies: list[Write]  # the primary's content before `change`, for a replica that catches up
+    is_in_sync: bool  # if not, the replica has reserved no space for the writes
+    has_client_load: bool  # injected bugs are inactive before the first client write
+
+
+class SealReply(Struct, array_like=True):
+    epoch: int  # if it exceeds the requested one, the seal was refused
+    disk_id: int = 0
+    uncommitted_extents: dict[int, int] = {}
+    dirty_extents: dict[int, int] | None = None
+
+
+Leader = tuple[int, int]  # epoch, server index
+
+# Session to gateway, and back. Both are notifications.
+SUBMIT: Method[list[Operation], None] = Method("filestore.submit", list[Operation], None)
+COMPLETE: Method[list[Result], None] = Method("filestore.complete", list[Result], None)
+
+# Gateway to server. EXECUTE takes operations of one group, and returns results in their order.
+EXECUTE: Method[list[Operation], list[Result]] = Method(
+    "filestore.execute", list[Operation], list[Result]
+)
+# (group, known epoch, wait seconds): report a suspect primary, and wait for a later epoch.
+LOCATE: Method[tuple[int, int, float], Leader] = Method(
+    "filestore.locate", tuple[int, int, float], Leader
+)
+
+# Server to server. Each request starts with, or is, a group index.
+PING: Method[None, None] = Method("filestore.ping", None, None)
+# Returns the epoch that the server leads or is claiming, or 0.
+PROBE: Method[int, int] = Method("filestore.probe", int, int)
+# Binds the replica to this connection. The methods below fail on any other connection.
+SEAL: Method[tuple[int, Leader], SealReply] = Method(
+    "filestore.seal", tuple[int, Leader], SealReply
+)
+# Returns the indexes of the extents for which there is no space.
+RESERVE: Method[tuple[int, list[Extent]], list[int]] = Method(
+    "filestore.reserve", tuple[int, list[Extent]], list[int]
+)
+# Returns blocks for the primary to adopt, which only the bug reverse_heal produces.
+REPLICATE: Method[Round, list[Write]] = Method("filestore.replicate", Round, list[Write])
+LIST_EXTENTS: Method[int, list[Extent]] = Method("filestore.list_extents", int, list[Extent])

@@ -1,0 +1,58 @@
+"""What a replica remembers besides its data: where it may differ from its peers, and fences."""
+
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from stamphunt.filestore.messages import Change, Extent, Trim
+
+
+class ReplicaState(Struct, array_like=True):
+    """Extents are block counts by first address.
+
+    Invariants: two in-sync replicas differ only within their `uncommitted_extents`, and any two
+    replicas differ only within their `dirty_extents`.
+    """
+
+    uncommitted_extents: dict[int, int] = {}
+    dirty_extents: dict[int, int] | None = None  # None means anywhere: a new disk, or an overflow
+    fences: dict[int, int] = {}  # by session ID: writes up to this sequence are rejected
+
+    def apply_change(self, change: Change, block_size: int, max_dirty_count: int) -> None:
+        if change.trim:
+            self.uncommitted_extents = {}
+            if change.trim is Trim.ALL:
+                self.dirty_extents = {}
+        if change.writes:
+            extents = [(address, len(data) // block_size) for address, data in change.writes]
+            _add_extents(self.uncommitted_extents, extents)
+            if self.dirty_extents is not None:
+                _add_extents(self.dirty_extents, extents)
+                if len(self.dirty_extents) > max_dirty_count:
+                    self.dirty_extents = None
+        merge_fences(self.fences, change.fences.items())
+
+
+def merge_fences(fences: dict[int, int], additions: Iterable[tuple[int, int]]) -> None:
+    for session_id, sequence in additions:
+        fences[session_id] = max(sequence, fences.get(session_id, sequence))
+
+
+def merge_extents(extents: Iterable[Extent]) -> list[Extent]:
+    """Return the union in ascending order. Only extents that overlap are joined."""
+    merged: list[Extent] = []
+    start = end = -1
+    for address, block_count in sorted(extents):
+        if address >= end:
+            merged.append((address, block_count))
+            start, end = address, address + block_count
+        elif address + block_count > end:
+            end = address + block_count
+            merged[-1] = start, end - start
+    return merged
+
+
+def _add_extents(target: dict[int, int], extents: list[Extent]) -> None:
+    for address, block_count in extents:
+        if target.get(address, 0) < block_count:
+            target[address] = block_count

@@ -1,0 +1,206 @@
+"""A server's durable state: one group commit for all of its replicas, and crash recovery.
+
+A change is logged and synced first, then applied to the data files, which are synced in the
+background. Any I/O error ends `run`, and so the process.
+"""
+
+import asyncio
+import logging
+import secrets
+from collections import deque
+from collections.abc import Iterable
+
+from msgspec import Struct, msgpack
+
+from stamphunt.filestore.data_files import NO_SPACE_ERRORS, DataFiles, split_blocks
+from stamphunt.filestore.failure_detector import wait_for_event
+from stamphunt.filestore.messages import Change, Extent
+from stamphunt.filestore.replica_state import ReplicaState
+from stamphunt.filestore.topology import Topology
+from stamphunt.filestore.wal import RECORD_OVERHEAD_BYTES, WriteAheadLog
+from stamphunt.model.scenario import MIB
+from stamphunt.runtime.disk import Disk, File
+
+logger = logging.getLogger(__name__)
+
+_SYNC_CHECK_SECONDS = 0.25
+_ENCODED_EXTENT_BYTES = 12
+_ENCODER = msgpack.Encoder()
+_decode_change = msgpack.Decoder(Change).decode
+
+
+class _Snapshot(Struct, array_like=True):
+    disk_id: int
+    replicas: dict[int, ReplicaState]  # by group index
+
+
+class Storage:
+    def __init__(self, disk: Disk, topology: Topology, group_indexes: list[int]) -> None:
+        # Many servers usually share one disk, so they get smaller logs.
+        segment_bytes = min(max(256 // topology.group_count, 4), 16) * MIB
+        self._wal = WriteAheadLog(disk, segment_bytes)
+        self._is_volatile = disk.volatile
+        self._max_dirty_count = segment_bytes // 4 // _ENCODED_EXTENT_BYTES // len(group_indexes)
+        self._queue: deque[tuple[Change | None, bytes, asyncio.Future[None]]] = deque()
+        self._has_queued = asyncio.Event()
+        self._has_unsynced = asyncio.Event()
+        self._has_new_segment = asyncio.Event()
+        self._sync_lock = asyncio.Lock()
+        self._applied_number = 0
+        self._synced_number = 0
+        self._sync_error: OSError | None = None
+        self.files = DataFiles(disk, topology, group_indexes)
+        self.disk_id = secrets.randbits(63)
+        self.replicas = {group_index: ReplicaState() for group_index in group_indexes}
+        self.commit_count = 0
+
+    async def open(self) -> None:
+        """Recover, or format an empty disk. Waits while the disk is too full for that."""
+        while True:
+            try:
+                return await asyncio.to_thread(self._recover)
+            except OSError as error:
+                if error.errno not in NO_SPACE_ERRORS:
+                    raise
+                logger.warning("waiting for disk space: %s", error)
+            await asyncio.sleep(0.5)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._run_commits())
+            tasks.create_task(self._run_syncs())
+
+    def commit_change(self, change: Change) -> asyncio.Future[None] | None:
+        """Return a future that resolves once the change is durable and applied, or None if it is.
+
+        A replica has one change in progress at most. Cancelling the future does not cancel it.
+        """
+        if change.writes or change.fences:
+            return self._enqueue_record(change, _ENCODER.encode(change))
+        # A trim need not be durable: without it, a heal only compares more blocks.
+        self._apply_change(change)
+        return None
+
+    async def wait_for_commits(self) -> None:
+        """Return once every change that was submitted before this call is applied."""
+        if self._queue:
+            await self._enqueue_record(None, b"")
+
+    async def list_extents(self, group_index: int) -> list[Extent]:
+        await asyncio.shield(self._sync_data_files())
+        return await asyncio.to_thread(self.files.list_extents, group_index)
+
+    def close(self) -> None:
+        self._wal.close()
+        self.files.close()
+
+    def _recover(self) -> None:
+        recovery = self._wal.recover()
+        if recovery is None:
+            self.files.create_files()
+        else:
+            snapshot = msgpack.decode(recovery.snapshot, type=_Snapshot)
+            self.disk_id, self.replicas = snapshot.disk_id, snapshot.replicas
+            for change in map(_decode_change, recovery.payloads):
+                self._update_state(change)
+            # Only the last content of a block is written, so no block passes through older ones.
+            writes = (w for data in recovery.unsynced_payloads for w in _decode_change(data).writes)
+            for address, data in dict(split_blocks(writes, self.files.block_size)).items():
+                self.files.write_blocks(address, data)
+            _sync_files(self.files.take_unsynced_files())
+        self._wal.start_segment(self._encode_snapshot(), self._wal.last_number)
+        self._applied_number = self._synced_number = self._wal.last_number
+
+    def _encode_snapshot(self) -> bytes:
+        return _ENCODER.encode(_Snapshot(self.disk_id, self.replicas))
+
+    def _enqueue_record(self, change: Change | None, payload: bytes) -> asyncio.Future[None]:
+        future: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._queue.append((change, payload, future))
+        self._has_queued.set()
+        return future
+
+    async def _run_commits(self) -> None:
+        loop = asyncio.get_running_loop()
+        while True:
+            await self._has_queued.wait()
+            payloads = self._select_payloads()
+            if not payloads:
+                await self._start_segment()
+                payloads = self._select_payloads() or [self._queue[0][1]]
+            await loop.run_in_executor(None, self._wal.append, payloads, self._synced_number)
+            self.commit_count += 1
+            for _ in payloads:
+                change, _, future = self._queue.popleft()
+                if change is not None:
+                    self._apply_change(change)
+                    self._has_unsynced.set()
+                if not future.done():
+                    future.set_result(None)
+            self._applied_number = self._wal.last_number
+            if not self._queue:
+                self._has_queued.clear()
+
+    def _select_payloads(self) -> list[bytes]:
+        """Return the longest prefix of the queue that fits into the segment."""
+        free_bytes = self._wal.get_free_bytes()
+        payloads = []
+        for _, payload, _ in self._queue:
+            free_bytes -= RECORD_OVERHEAD_BYTES + len(payload)
+            if free_bytes < 0:
+                break
+            payloads.append(payload)
+        return payloads
+
+    async def _start_segment(self) -> None:
+        await self._sync_data_files(self._wal.snapshot_number - 1)
+        snapshot = self._encode_snapshot()
+        await asyncio.to_thread(self._wal.start_segment, snapshot, self._synced_number)
+        self._has_new_segment.set()
+
+    def _apply_change(self, change: Change) -> None:
+        for address, data in change.writes:
+            self.files.write_blocks(address, data)
+        self._update_state(change)
+
+    def _update_state(self, change: Change) -> None:
+        state = self.replicas[change.group_index]
+        state.apply_change(change, self.files.block_size, self._max_dirty_count)
+
+    async def _run_syncs(self) -> None:
+        """Sync the data files after a segment switch and when idle, and always if volatile."""
+        while True:
+            await self._has_unsynced.wait()
+            commit_count = self.commit_count
+            await wait_for_event(self._has_new_segment, _SYNC_CHECK_SECONDS)
+            is_idle = commit_count == self.commit_count
+            if is_idle or self._is_volatile or self._has_new_segment.is_set():
+                self._has_new_segment.clear()
+                self._has_unsynced.clear()
+                await self._sync_data_files()
+                if not self._has_unsynced.is_set():
+                    # Records the synced number, so that a restart leaves the data files alone.
+                    await self._enqueue_record(None, b"")
+
+    async def _sync_data_files(self, required_number: int | None = None) -> None:
+        """Sync all applied records, unless those up to `required_number` already are."""
+        if required_number is not None and self._synced_number >= required_number:
+            return
+        async with self._sync_lock:
+            if self._sync_error is not None:
+                raise self._sync_error
+            if required_number is not None and self._synced_number >= required_number:
+                return
+            applied_number = self._applied_number
+            try:
+                await asyncio.to_thread(_sync_files, self.files.take_unsynced_files())
+            except OSError as error:
+                # The kernel reports a failed writeback once, so a later sync would prove nothing.
+                self._sync_error = error
+                raise
+            self._synced_number = applied_number
+
+
+def _sync_files(files: Iterable[File]) -> None:
+    for file in files:
+        file.sync()
