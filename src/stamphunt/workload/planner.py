@@ -1,6 +1,7 @@
 """Chooses a client's requests: skew, ranges, reads before overwrites, steering and holes."""
 
 import random
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -57,7 +58,7 @@ _SETTINGS_DTYPE = np.dtype(
     align=True,
 )
 
-_compute_unit = njit(inline="always")(compute_unit)
+_compute_unit: Callable[[int, int, int], int] = njit(inline="always")(compute_unit)
 
 
 class Plan(NamedTuple):
