@@ -49,9 +49,9 @@ class HistoryClient:
         self._nodes = [shard % self._node_count for shard in self._shards]
         self._positions = [0 for _ in self._shards]
 
-    def get_judge_name(self, shard: int) -> str:
-        """Return the process that the next call for `shard` goes to."""
-        return f"judge-{self._nodes[shard]}"
+    def switch_judge(self, shard: int) -> None:
+        """Send further calls for `shard` to the next judge."""
+        self._nodes[shard] = (self._nodes[shard] + 1) % self._node_count
 
     async def call(
         self,
@@ -78,7 +78,7 @@ class HistoryClient:
                 if attempt_count.bit_count() == 1:
                     logger.info("shard %d, attempt %d: %s", shard, attempt_count, error)
             if self._nodes[shard] == node:
-                self._nodes[shard] = (node + 1) % self._node_count
+                self.switch_judge(shard)
             if attempt_count % self._node_count == 0:
                 await asyncio.sleep(delay)
                 delay = min(2 * delay, _MAX_RETRY_SECONDS)

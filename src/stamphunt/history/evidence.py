@@ -25,9 +25,11 @@ def describe_stamp(stamp: int) -> str:
     return "write {}:{}".format(*split_stamp(stamp))
 
 
-def summarize_violation(kind: FindingKind, found: str, witness: str | None) -> str:
+def summarize_violation(violation: Violation, found: str, witness: str | None) -> str:
     """Return one sentence. `found` and `witness` name the content read and the proving write."""
-    match kind:
+    if violation.content < 0:
+        return f"A read returned {_DEFECT_DESCRIPTIONS.get(violation.kind, 'no valid data')}."
+    match violation.kind:
         case FindingKind.LOST_WRITE | FindingKind.STALE_READ:
             reason = f"although {witness or 'a later write'} had already replaced it"
         case FindingKind.REVERTED_WRITE:
@@ -47,13 +49,10 @@ def build_finding(
     """The violating read is added to `operations` if it is missing. `replicas` is left empty."""
     address, content = violation.address, violation.content
     file_index, block = split_address(address)
+    found_bytes = violation.found_bytes or b""
     if content >= 0:
         found_bytes = generate_block(layout, address, content)
-        witness = describe_stamp(violation.witness) if violation.witness else None
-        summary = summarize_violation(violation.kind, describe_stamp(content), witness)
-    else:
-        found_bytes = violation.found_bytes or b""
-        summary = f"A read returned {_DEFECT_DESCRIPTIONS.get(violation.kind, 'no valid data')}."
+    witness = describe_stamp(violation.witness) if violation.witness else None
     first_wrong_byte = None
     if len(found_bytes) == layout.block_size:
         expected = violation.expected[:_MAX_COMPARED_STAMPS]
@@ -66,7 +65,7 @@ def build_finding(
         found_bytes=found_bytes,
         found_stamps=describe_sectors(found_bytes, layout, address),
         replicas=[],
-        summary=summary,
+        summary=summarize_violation(violation, describe_stamp(content), witness),
         source="read",
         first_wrong_byte=first_wrong_byte,
         operations=_add_violating_read(violation, operations),

@@ -68,6 +68,7 @@ class Checkpoint(Struct, kw_only=True):
     run_id: int
     shard: int
     position: int
+    history_lost: bool
     judge_files: list[tuple[str, StoredFile]]  # with the names that the judge gave them
     event_files: list[RangeFile]
     index_files: list[RangeFile]

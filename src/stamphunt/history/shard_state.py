@@ -100,6 +100,7 @@ class ShardState:
                 run_id=self._run_id,
                 shard=self._shard,
                 position=self.judge.position,
+                history_lost=self.judge.history_lost,
                 judge_files=[],
                 event_files=self.events.write_files(),
                 index_files=[],

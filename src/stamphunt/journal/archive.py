@@ -86,6 +86,10 @@ class Archive:
         self._manifest = manifest
         self.end_position = manifest.end_position
 
+    def has_gaps(self) -> bool:
+        """Return whether records were already lost when the archive was written."""
+        return sum(end - start for start, end in self._manifest.chunks) < self.end_position
+
     def read(self, position: int, max_records: int = DEFAULT_MAX_RECORDS) -> RecordArray:
         """Return some records from `position`; none at the end. Raises HistoryLostError."""
         if position >= self.end_position or max_records == 0:

@@ -105,3 +105,7 @@ class FindingGroup(Struct, kw_only=True):
     count: int
     file_count: int
     waiver: str | None = None
+
+    def describe_cause(self) -> str:
+        servers = f" on {', '.join(self.servers)}" if self.servers else ""
+        return f"{self.count:,} {self.kind} in {self.file_count:,} file(s){servers}"

@@ -1,0 +1,158 @@
+"""Prints a saved run's history as JSON Lines, shard after shard.
+
+Each request is its own process, because a client may have several open on one block. Values are
+content IDs. A legal mix of versions has no value, so such a read ends with `info`.
+"""
+
+from pathlib import Path
+from typing import BinaryIO
+
+import numpy as np
+
+from stamphunt.history import export_kernels as kernels
+from stamphunt.history.events import EventLog
+from stamphunt.history.file_store import DamagedFileError
+from stamphunt.history.judge_types import Violation
+from stamphunt.history.notes import summarize_violations
+from stamphunt.history.pair_map import EMPTY, create_map, reserve_entries
+from stamphunt.history.pair_set import PairSet
+from stamphunt.history.saved_shard import SavedShard, open_saved_run
+from stamphunt.journal.client import HistoryLostError
+from stamphunt.model.arrays import Int64Array, RecordArray
+from stamphunt.model.content import SEQUENCE_BITS, WRITER_LIMIT
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.layout import Layout
+from stamphunt.model.records import RECORD_DTYPE, RecordKind
+
+_BLOCKS_PER_BATCH = 1 << 13
+
+
+def export_history(run_directory: Path, stream: BinaryIO) -> None:
+    """A shard ends at its first lost record, and ConfigurationError is raised after the last."""
+    spec, shards = open_saved_run(run_directory)
+    problems = [
+        problem for saved in shards if (problem := _export_shard(spec.layout, saved, stream))
+    ]
+    if problems:
+        raise ConfigurationError(f"the export is incomplete: {'; '.join(problems)}")
+
+
+def _export_shard(layout: Layout, saved: SavedShard, stream: BinaryIO) -> str | None:
+    try:
+        exporter = _ShardExporter(layout, _read_invalid_contents(saved), stream)
+    except DamagedFileError as error:
+        return str(error)
+    for item in saved.read_log():
+        if isinstance(item, HistoryLostError) or not exporter.write_records(item):
+            return f"records of shard {saved.shard} are lost at position {exporter.position}"
+    return None
+
+
+def _read_invalid_contents(saved: SavedShard) -> PairSet:
+    """Return the invalid bytes that the run's judge did not excuse as a mix."""
+    pairs = PairSet()
+    for batch in EventLog(saved.store, saved.read_checkpoint().event_files).iterate_batches():
+        if found := [item for item in batch if isinstance(item, Violation) and item.content < 0]:
+            summary = summarize_violations(found)
+            pairs.add(summary.addresses, summary.contents)
+    return pairs
+
+
+class _ExtentSet:
+    def __init__(self) -> None:
+        self._bounds = np.empty(0, np.int64)
+        self._added: list[RecordArray] = []
+
+    def add_records(self, records: RecordArray) -> None:
+        if len(records):
+            self._added.append(records)
+
+    def get_bounds(self) -> Int64Array:
+        """Return the starts and ends of the merged extents, alternating and ascending."""
+        if self._added:
+            starts = np.concatenate([self._bounds[0::2], *(r["address"] for r in self._added)])
+            ends = np.concatenate([self._bounds[1::2], *(r["content"] for r in self._added)])
+            starts.sort()
+            ends.sort()
+            is_gap = starts[1:] > ends[:-1]
+            merged = starts[np.r_[True, is_gap]], ends[np.r_[is_gap, True]]
+            self._bounds, self._added = np.column_stack(merged).ravel(), []
+        return self._bounds
+
+
+class _ShardExporter:
+    def __init__(self, layout: Layout, invalid_contents: PairSet, stream: BinaryIO) -> None:
+        self._invalid_contents = invalid_contents
+        self._stream = stream
+        self._texts = kernels.create_texts(layout)
+        self._numbers = np.zeros(WRITER_LIMIT, np.int64)
+        self._operations = create_map()
+        self._touched = create_map()
+        self._prefill_begun = _ExtentSet()
+        self._prefill_saved = _ExtentSet()
+        self._output = np.empty(0, np.uint8)
+        self.position = 0
+
+    def write_records(self, records: RecordArray) -> bool:
+        """Return False at a gap in a writer's numbers."""
+        mask = np.zeros(len(records), np.bool_)
+        count = kernels.select_first_occurrences(records, self._numbers, mask)
+        is_complete = count == len(records)
+        self.position += count
+        records = np.compress(mask[:count], records[:count])
+
+        kinds = records["kind"]
+        is_invalid = (kinds == RecordKind.READ_RESULT) | (kinds == RecordKind.READ_LATE)
+        indexes = np.flatnonzero(is_invalid & (records["content"] < 0))
+        invalid = records[indexes]
+        is_reported = self._invalid_contents.select_present(invalid["address"], invalid["content"])
+        kinds[indexes[~is_reported]] = RecordKind.READ_ABANDONED
+
+        is_control = kinds >= RecordKind.PREFILL_INTENT
+        for part in np.split(records, np.flatnonzero(is_control[1:] != is_control[:-1]) + 1):
+            if len(part) and part["kind"][0] >= RecordKind.PREFILL_INTENT:
+                self._apply_control_records(part)
+            elif len(part):
+                self._write_client_records(part)
+        return is_complete
+
+    def _apply_control_records(self, records: RecordArray) -> None:
+        kinds = records["kind"]
+        self._prefill_begun.add_records(records[kinds <= RecordKind.PREFILL_ACKNOWLEDGED])
+        self._prefill_saved.add_records(records[kinds == RecordKind.PREFILL_ACKNOWLEDGED])
+        writers = records["content"][kinds >= RecordKind.WRITER_CLOSED]
+        if not len(writers):
+            return
+        rows = self._operations[:-1]
+        rows = rows[rows[:, 2] != EMPTY]
+        rows = rows[np.isin(rows[:, 0] >> SEQUENCE_BITS, writers)]
+        fenced_writers = records["content"][kinds == RecordKind.WRITER_FENCED]
+        outcomes = np.zeros(len(rows), RECORD_DTYPE)
+        outcomes["operation"], outcomes["address"], outcomes["count"] = rows[:, 0], rows[:, 1], 1
+        outcomes["kind"] = np.select(
+            [rows[:, 2] == kernels.OPEN_READ, np.isin(rows[:, 0] >> SEQUENCE_BITS, fenced_writers)],
+            [RecordKind.READ_ABANDONED, RecordKind.WRITE_FENCED],
+            RecordKind.WRITE_UNKNOWN,
+        )
+        self._write_client_records(outcomes)
+
+    def _write_client_records(self, records: RecordArray) -> None:
+        batch_numbers = np.cumsum(records["count"], dtype=np.int64) // _BLOCKS_PER_BATCH
+        for batch in np.split(records, np.flatnonzero(np.diff(batch_numbers)) + 1):
+            block_count = int(batch["count"].sum())
+            self._operations = reserve_entries(self._operations, block_count)
+            self._touched = reserve_entries(self._touched, block_count)
+            shape = block_count * kernels.MAX_EVENTS_PER_BLOCK, kernels.EVENT_COLUMN_COUNT
+            events = np.empty(shape, np.int64)
+            count = kernels.expand_records(
+                batch,
+                self._operations,
+                self._touched,
+                self._prefill_begun.get_bounds(),
+                self._prefill_saved.get_bounds(),
+                events,
+            )
+            if len(self._output) < count * kernels.MAX_LINE_BYTES:
+                self._output = np.empty(2 * count * kernels.MAX_LINE_BYTES, np.uint8)
+            size = kernels.format_events(events[:count], self._texts, self._output)
+            self._stream.write(self._output[:size].data)

@@ -1,0 +1,32 @@
+"""Reading the versioned JSON files of a run's output directory."""
+
+from pathlib import Path
+from typing import TypeVar
+
+from msgspec import DecodeError, Struct, json
+
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.run import FORMAT_VERSION
+
+T = TypeVar("T")
+
+
+class _Versioned(Struct):
+    format_version: int
+
+
+def read_json(path: Path, value_type: type[T]) -> T:
+    try:
+        data = path.read_bytes()
+        version = json.decode(data, type=_Versioned).format_version
+        if version > FORMAT_VERSION:
+            raise ConfigurationError(
+                f"{path} has format_version {version}; this release reads up to {FORMAT_VERSION}"
+            )
+        return json.decode(data, type=value_type)
+    except OSError as error:
+        raise ConfigurationError(
+            f"{path.parent} is not the output directory of a run: {path.name}: {error.strerror}"
+        ) from error
+    except (DecodeError, UnicodeDecodeError) as error:
+        raise ConfigurationError(f"{path} is damaged: {error}") from error
