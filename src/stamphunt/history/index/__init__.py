@@ -1,0 +1,1 @@
+"""The judge's on-disk state: immutable sorted runs."""

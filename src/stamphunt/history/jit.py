@@ -1,0 +1,61 @@
+"""Numba decorators and intrinsics for the judge and its index."""
+
+from collections.abc import Callable
+from typing import Any, TypeVar, cast
+
+from llvmlite import ir
+from numba import njit, types
+from numba.core import cgutils
+from numba.extending import intrinsic, register_jitable
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+
+# An int64 pointer. Unlike an array it is one argument and has no negative-index check.
+Words = Any
+
+_HASH_MULTIPLIER = 0x2545F4914F6CDD1D
+_intrinsic = cast(Callable[[Any], Any], intrinsic)
+
+
+def kernel(function: Function) -> Function:
+    """Compile a function that Python calls."""
+    return cast(Function, njit(cache=True, no_cfunc_wrapper=True)(function))
+
+
+def subroutine(function: Function) -> Function:
+    """Compile a function that only compiled code calls. It must not allocate arrays."""
+    decorate = cast(Any, register_jitable)(no_cfunc_wrapper=True, _nrt=False)
+    return cast(Function, decorate(function))
+
+
+@_intrinsic
+def get_words(_context: Any, array: Any) -> Any:
+    """Return a pointer to the data of a contiguous int64 array, which must outlive it."""
+
+    def generate(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        return context.make_array(array)(context, builder, arguments[0]).data
+
+    return cast(Any, types).CPointer(types.int64)(array), generate
+
+
+@_intrinsic
+def prefetch_word(_context: Any, words: Any, _index: Any) -> Any:
+    """Start loading `words[index]` into the processor's cache."""
+
+    def generate(_context: Any, builder: Any, _signature: Any, arguments: Any) -> None:
+        integer, pointer = ir.IntType(32), cast(Any, cgutils).voidptr_t
+        function = builder.module.declare_intrinsic(
+            "llvm.prefetch", [pointer], ir.FunctionType(ir.VoidType(), [pointer, *[integer] * 3])
+        )
+        address = builder.bitcast(builder.gep(arguments[0], [arguments[1]]), pointer)
+        builder.call(function, [address, integer(0), integer(3), integer(1)])
+
+    return types.void(words, types.int64), generate
+
+
+@subroutine
+def hash_word(word: Any) -> Any:
+    """Return a non-negative hash of an int64. Python may call it with an array."""
+    word = (word ^ (word >> 32)) * _HASH_MULTIPLIER
+    word = (word ^ (word >> 29)) * _HASH_MULTIPLIER
+    return word ^ (word >> 32)

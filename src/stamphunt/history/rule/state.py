@@ -1,0 +1,186 @@
+"""Owns the heap, the cache and the indexes, and moves blocks between them."""
+
+from pathlib import Path
+
+import numpy as np
+
+from stamphunt.history.index.extents import ExtentSet
+from stamphunt.history.index.files import FileStore
+from stamphunt.history.index.outcomes import OutcomeIndex
+from stamphunt.history.index.sorted_index import SortedIndex
+from stamphunt.history.judge_types import BlockStates, JudgeCounts
+from stamphunt.history.rule import cache
+from stamphunt.history.rule import heap as h
+from stamphunt.model.arrays import Int64Array
+from stamphunt.model.content import PREFILL_STAMP, ZEROS
+
+_MIN_TABLE_SIZE = 64
+_MAX_LOAD_FACTOR = 0.7
+_TOMBSTONE_BATCH = 4096
+# One record can create, for each block, the block, its base version, an open prefill, a restored
+# version and the operation itself.
+_WORDS_PER_BLOCK = h.BLOCK_SIZE + 4 * h.OPERATION_SIZE
+# An idle block with several versions needs about this many times the memory of a quiet one.
+_ACTIVE_BLOCK_WEIGHT = 8
+
+
+class JudgeState:
+    def __init__(self, is_linearizable: bool, directory: Path | None, cache_blocks: int) -> None:
+        self.heap = np.zeros(h.HEADER_SIZE + _MIN_TABLE_SIZE, np.int64)
+        self.heap[h.BUCKETS] = h.HEADER_SIZE
+        self.heap[h.BUCKET_MASK] = _MIN_TABLE_SIZE - 1
+        self.heap[h.TOP] = len(self.heap)
+        self.heap[h.IS_LINEARIZABLE] = is_linearizable
+        self.slots = _create_slots(0)
+        self.dirty = np.empty(len(self.slots), np.int64)
+        self.files = FileStore(directory)
+        self.blocks = SortedIndex(self.files, cache.ROW_WIDTH)
+        self.outcomes = OutcomeIndex(self.files)
+        self.prefill_begun = ExtentSet()
+        self.prefill_acknowledged = ExtentSet()
+        self._cache_blocks = cache_blocks
+        self._retained_count = 0  # blocks that the last eviction had to keep
+        self._tombstones = np.empty((_TOMBSTONE_BATCH, len(h.TOMBSTONE_FIELDS)), np.int64)
+
+    def load_blocks(self, addresses: Int64Array) -> None:
+        """Cache the blocks at `addresses`. They stay cached until the next call."""
+        evictable_count = max(
+            self.slots[0, cache.ENTRY_COUNT] - self._retained_count,
+            (self.heap[h.BLOCK_COUNT] - 2 * self._retained_count) * _ACTIVE_BLOCK_WEIGHT,
+        )
+        if evictable_count > self._cache_blocks and self.files.directory is not None:
+            self.evict_blocks()
+        required_count = int(self.slots[0, cache.ENTRY_COUNT]) + len(addresses)
+        if required_count > _MAX_LOAD_FACTOR * (len(self.slots) - 1):
+            self.replace_slots(self.slots[1:], _create_slots(required_count), should_evict=False)
+        missing = np.empty(len(addresses), np.int64)
+        missing = missing[: cache.add_addresses(self.slots, addresses, missing)]
+        if len(missing) and (self.prefill_begun or self.blocks.run_count):
+            missing.sort()
+            if self.prefill_begun:
+                cache.load_rows(self.heap, self.slots, self._get_prefill_rows(missing))
+            rows = self.blocks.find_rows(missing)
+            self._reserve_heap(len(rows) * h.OPERATION_SIZE)
+            cache.load_rows(self.heap, self.slots, rows)
+
+    def reserve_nodes(self, record_count: int, block_count: int) -> None:
+        """Grow the heap, so that applying that many records and blocks cannot overflow it."""
+        node_count = int(self.heap[h.NODE_COUNT]) + block_count // 4
+        if 2 * node_count > self.heap[h.BUCKET_MASK]:
+            bucket_count = 2 << node_count.bit_length()
+            if bucket_count > self.heap[h.BUCKET_MASK] + 1:
+                self._reserve_heap(bucket_count)
+                h.resize_buckets(self.heap, bucket_count)
+        self._reserve_heap((record_count + 1) * h.WRITER_SIZE + block_count * _WORDS_PER_BLOCK)
+
+    def flush_blocks(self) -> None:
+        """Add the dirty blocks to the index."""
+        addresses = np.sort(self.dirty[: self.slots[0, cache.DIRTY_COUNT]])
+        if len(addresses):
+            capacity = len(addresses) + len(cache.STORED_FIELDS) * self.heap[h.NODE_COUNT]
+            rows = np.empty((capacity, cache.ROW_WIDTH), np.int64)
+            self.blocks.add_rows(rows[: cache.store_rows(self.heap, self.slots, addresses, rows)])
+
+    def evict_blocks(self) -> None:
+        """Remove every idle block from the cache."""
+        self.flush_blocks()
+        slots = _create_slots(int(self.slots[0, cache.ENTRY_COUNT]))
+        self.replace_slots(self.slots[1:], slots, should_evict=True)
+        self._retained_count = int(slots[0, cache.ENTRY_COUNT])
+
+    def replace_slots(self, source: Int64Array, slots: Int64Array, should_evict: bool) -> None:
+        cache.move_slots(self.heap, source, slots, should_evict)
+        dirty_count = slots[0, cache.DIRTY_COUNT] = self.slots[0, cache.DIRTY_COUNT]
+        dirty = np.empty(len(slots), np.int64)
+        dirty[:dirty_count] = self.dirty[:dirty_count]
+        self.slots, self.dirty = slots, dirty
+
+    def get_active_slots(self) -> Int64Array:
+        slots = self.slots[1:]
+        active: Int64Array = slots[slots[:, cache.SLOT_FLAGS] & cache.ACTIVE != 0]
+        return active
+
+    def restore_memory(self, heap: Int64Array, active_slots: Int64Array) -> None:
+        self.heap = heap
+        self.replace_slots(active_slots, _create_slots(len(active_slots)), should_evict=False)
+
+    def flush_tombstones(self) -> None:
+        while self.heap[h.TOMBSTONES]:
+            count = h.take_tombstones(self.heap, self._tombstones)
+            self.outcomes.add_tombstones(self._tombstones[:count])
+
+    def compact_indexes(self) -> None:
+        """Do a bounded amount of background work."""
+        self.blocks.advance_merge()
+        self.outcomes.index.advance_merge()
+        self.files.delete_obsolete_file()
+
+    def export_states(self, addresses: Int64Array, read: int = 0) -> BlockStates:
+        """Describe cached blocks. The stamps of each block are not sorted yet."""
+        columns = np.empty((3, len(addresses)), np.int64)
+        capacity = 2 * len(addresses) + 64
+        while True:
+            stamps = np.empty(capacity, np.int64)
+            count = cache.export_states(self.heap, self.slots, addresses, read, columns, stamps)
+            if count <= capacity:
+                offsets = np.concatenate(([0], columns[2]))
+                return BlockStates(addresses, columns[0], columns[1], offsets, stamps[:count])
+            capacity = count
+
+    def get_writer_nodes(self) -> Int64Array:
+        """Return the node of each writer, in ascending order of writer IDs."""
+        found = []
+        node = self.heap.item(h.WRITERS)
+        while node:
+            found.append(node)
+            node = self.heap.item(node + h.NEXT_WRITER)
+        nodes = np.array(found, np.int64)
+        return nodes[np.argsort(self.heap[nodes + h.KEY])]
+
+    def compute_counts(self) -> JudgeCounts:
+        heap = self.heap
+        counts = heap[h.FLAG_COUNTS : h.HEADER_SIZE]
+        flags = np.arange(h.FLAG_COMBINATIONS)
+
+        def count_versions(outcome: int, required: int = 0, forbidden: int = 0) -> int:
+            mask = h.OUTCOME_MASK | h.INITIAL | required | forbidden
+            return int(counts[flags & mask == outcome | required].sum())
+
+        return JudgeCounts(
+            writes_acknowledged=count_versions(h.ACKNOWLEDGED),
+            writes_unknown=count_versions(h.UNKNOWN),
+            writes_refused=count_versions(h.REFUSED),
+            reads_judged=heap.item(h.READS_JUDGED),
+            reads_failed=heap.item(h.READS_FAILED),
+            reads_abandoned=heap.item(h.READS_ABANDONED),
+            blocks_prefilled=self.prefill_acknowledged.size,
+            writes_overwritten_unread=count_versions(h.ACKNOWLEDGED, h.RETIRED, h.OBSERVED),
+            unknown_writes_applied=count_versions(h.UNKNOWN, h.OBSERVED),
+            unknown_writes_not_applied=count_versions(h.UNKNOWN, h.RETIRED, h.OBSERVED),
+        )
+
+    def _get_prefill_rows(self, addresses: Int64Array) -> Int64Array:
+        addresses = addresses[self.prefill_begun.contains(addresses)]
+        is_acknowledged = self.prefill_acknowledged.contains(addresses)
+        flags = h.BEFORE_ALL << cache.FLAG_BITS | h.INITIAL_FLAGS
+        return np.column_stack(
+            (
+                addresses,
+                np.where(is_acknowledged, PREFILL_STAMP, ZEROS),
+                np.where(is_acknowledged, flags, flags | cache.PREFILL_OPEN),
+            )
+        )
+
+    def _reserve_heap(self, word_count: int) -> None:
+        top = self.heap[h.TOP]
+        if top + word_count > len(self.heap):
+            heap = np.zeros(2 * top + word_count, np.int64)
+            heap[:top] = self.heap[:top]
+            self.heap = heap
+
+
+def _create_slots(entry_count: int) -> Int64Array:
+    slot_count = max(_MIN_TABLE_SIZE, 1 << int(entry_count / _MAX_LOAD_FACTOR).bit_length())
+    slots = np.zeros((1 + slot_count, cache.SLOT_SIZE), np.int64)
+    slots[0, cache.SLOT_MASK] = slot_count - 1
+    return slots
