@@ -108,6 +108,7 @@ run_lost_heal() {
 run_erased_markers() {
   gluster volume heal v disable
   # Before the brick restarts, erase what GlusterFS knows about the writes that it missed.
+  # The last table of the file is [servers.0].
   cat >>"$WORK/hooks.toml" <<'EOF'
 restart = ["bash", "-ec", """
   . ./volume.sh

@@ -1,0 +1,164 @@
+"""Full file systems, lost page caches and dropped packets. These need root."""
+
+import errno
+import os
+import socket
+import subprocess
+
+import pytest
+from msgspec import structs
+
+from stamphunt.faults import partition
+from stamphunt.faults.filler import Filler
+from stamphunt.faults.host_config import HostConfig, load_host_config
+from stamphunt.faults.protocol import FaultError, FaultOrder
+from stamphunt.faults.validation import check_faults, needs_volatile_disk
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.run import Endpoint
+from tests.support.faults import create_fault_spec, start_fault_rig
+from tests.support.namespaces import enter_namespaces, mount_tmpfs
+from tests.support.nodes import wait_until
+
+FOREVER = {"at": 0, "nodes": [0], "duration": "forever"}
+
+
+def write_synced(path, data):
+    with path.open("wb", buffering=0) as stream:
+        stream.write(data)
+        os.fsync(stream.fileno())
+
+
+def is_full(directory):
+    try:
+        write_synced(directory / "test", bytes(8192))
+    except OSError as error:
+        assert error.errno == errno.ENOSPC
+        return True
+    return False
+
+
+async def test_loop_disk_fills_up_loses_unsynced_writes_and_is_remounted(request, tmp_path):
+    if not enter_namespaces(request, "mkfs.ext4"):
+        return
+    spec = create_fault_spec(
+        {"at": 1, "nodes": [0], "action": "power_loss", "duration": 0.05},
+        FOREVER | {"at": 2, "action": "fill_disk"},
+        {"at": 3, "nodes": [0], "action": "power_loss", "duration": 0.05},
+        real_disk_faults=True,
+    )
+    check_faults(spec, 0, HostConfig(), has_services=True)
+    assert not needs_volatile_disk(spec, "server", has_services=True)
+    directory = tmp_path / "nodes" / "server-0"
+    async with start_fault_rig(spec, tmp_path) as rig:
+        assert not os.path.ismount(tmp_path / "nodes" / "checker-0")
+        write_synced(directory / "large", bytes(1 << 20))
+        write_synced(directory / "data", b"synced")
+        with (directory / "data").open("r+b") as stream:
+            stream.write(b"cached")
+        rig.elapsed_seconds = 1
+        assert (await rig.wait_for_end(0)).error == ""
+        assert (directory / "data").read_bytes() == b"synced"
+
+        rig.elapsed_seconds = 2
+        await rig.wait_for_event(1)
+        assert is_full(directory) and not is_full(tmp_path / "nodes" / "server-1")
+        (directory / "large").unlink()
+        await wait_until(lambda: is_full(directory))
+        rig.elapsed_seconds = 3
+        assert (await rig.wait_for_end(2)).error == ""
+        await wait_until(lambda: is_full(directory))
+
+        await rig.executor.close()
+        assert not list(directory.iterdir())
+        await rig.crash_agent()
+        await rig.start_agent()
+        assert (directory / "data").read_bytes() == b"synced" and not is_full(directory)
+
+
+async def test_filler_fills_only_the_named_file_system(request, tmp_path):
+    if not enter_namespaces(request):
+        return
+    brick, other = mount_tmpfs(tmp_path / "brick", "3m"), mount_tmpfs(tmp_path / "other", "3m")
+    (tmp_path / "hooks.toml").write_text(f"[hooks]\nfill_file_system = '{brick}'")
+    config = load_host_config(tmp_path / "hooks.toml")
+    with pytest.raises(ConfigurationError, match="shared by server server-0 and server server-1"):
+        check_faults(create_fault_spec({"at": 0, "action": "fill_disk"}), 0, config, False)
+    spec = create_fault_spec(FOREVER | {"action": "fill_disk"})
+    check_faults(spec, 0, config, has_services=False)
+    async with start_fault_rig(spec, tmp_path, config, has_services=False) as rig:
+        await rig.wait_for_event(0)
+        assert os.statvfs(brick).f_bfree == 0 and not is_full(other)
+    assert not list(brick.iterdir()) and not is_full(brick)
+    with pytest.raises(FaultError, match="is the file system of"):
+        Filler(other, run_directory=other).fill()
+
+
+class Link:
+    """An established TCP connection from `source` to the listener `target`."""
+
+    def __init__(self, source, target):
+        with socket.create_server((target.host, target.port)) as listener:
+            self.client = socket.create_connection((target.host, target.port), 5, (source.host, 0))
+            self.server = listener.accept()[0]
+
+    def get_open_directions(self):
+        """Return whether one byte arrives at the target, and whether one arrives at the source."""
+        self.client.send(b"x")
+        self.server.send(b"x")
+        return has_data(self.server), has_data(self.client)
+
+
+def has_data(tcp):
+    tcp.settimeout(0.5)
+    try:
+        return bool(tcp.recv(16))
+    except TimeoutError:
+        return False
+
+
+def list_tables():
+    return subprocess.run(["nft", "list", "tables"], capture_output=True, check=True).stdout
+
+
+@pytest.mark.parametrize(
+    ("direction", "expected"),
+    [("both", (False, False)), ("inbound", (False, True)), ("outbound", (True, False))],
+)
+async def test_local_partition_drops_the_packets_of_one_node(
+    request, tmp_path, direction, expected
+):
+    if not enter_namespaces(request, "nft"):
+        return
+    spec = create_fault_spec(FOREVER | {"at": 1, "action": "partition", "direction": direction})
+    check_faults(spec, 0, HostConfig(), has_services=True)
+    endpoints = spec.endpoints
+    cut = Link(endpoints["relay-0"], endpoints["server-0"])
+    intact = Link(endpoints["relay-0"], endpoints["server-1"])
+    async with start_fault_rig(spec, tmp_path, elapsed_seconds=1) as rig:
+        await rig.wait_for_event(0)
+        assert cut.get_open_directions() == expected
+        assert intact.get_open_directions() == (True, True)
+    assert not list_tables()
+
+
+def test_cluster_partition_drops_only_the_run_s_traffic(request):
+    if not enter_namespaces(request, "nft"):
+        return
+    spec = create_fault_spec(FOREVER | {"action": "partition"})
+    endpoints = {
+        "agent-0": Endpoint("127.0.1.1", 7000),
+        "scanner-0": Endpoint("127.0.1.1", 7002),
+        "agent-1": Endpoint("127.0.1.2", 7000),
+        "journal-0": Endpoint("127.0.1.2", 7002),
+    }
+    spec = structs.replace(spec, endpoints=endpoints)
+    here, there = endpoints["scanner-0"], endpoints["journal-0"]
+    cut = [Link(here, there), Link(there, here)]
+    intact = [Link(there, endpoints["agent-0"]), Link(there, Endpoint(here.host, 7022))]
+    order = FaultOrder(id="0-0-0", settings=spec.scenario.faults[0], index=0)
+    prefix = partition.get_table_prefix(endpoints["agent-0"])
+    partition.load_ruleset(partition.build_ruleset(spec, order, f"{prefix}0"))
+    assert [link.get_open_directions() for link in cut] == [(False, False)] * 2
+    assert [link.get_open_directions() for link in intact] == [(True, True)] * 2
+    partition.delete_tables(prefix)
+    assert not list_tables()
