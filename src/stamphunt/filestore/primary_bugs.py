@@ -106,6 +106,7 @@ class PrimaryBugs:
 
     def observe_refusal(self, operation: Operation, server_indexes: list[int]) -> None:
         """Inject refused_write_applied: the replicas that had space do not roll the block back."""
+        self._injector.observe_write(operation.session_id)
         if not server_indexes or not self._injector.is_active("refused_write_applied"):
             return
         for block in split_blocks([(operation.address, operation.data)], self._files.block_size):

@@ -1,0 +1,86 @@
+"""Each bug has its effect, and only on the blocks that it logs."""
+
+import asyncio
+import hashlib
+import json
+from random import Random
+
+import pytest
+
+from stamphunt.filestore.bugs import DEFAULT_PROBABILITIES
+from stamphunt.model.layout import make_address
+from stamphunt.targets.protocol import BlockStatus
+from stamphunt.targets.reference import ReferenceTarget
+from tests.support.filestore_cluster import StoreCluster
+from tests.support.filestore_oracle import RecordedLoad
+from tests.support.nodes import wait_until
+
+# Per bug: its probability, and whether reads break linearizability and replicas differ.
+# None means that it depends on which replica is hit.
+EFFECTS = {
+    "lost_heal": (0.3, None, True),
+    "torn_write": (0.03, None, True),
+    "stale_replica": (0.1, True, False),
+    "early_ack": (0.1, True, False),
+    "misdirected_write": (0.02, None, True),
+    "bit_rot": (0.02, None, True),
+    "refused_write_applied": (0.3, None, True),
+    "late_write": (0.03, True, False),
+    "reverse_heal": (0.3, True, False),
+}
+
+
+def read_injections(directory):
+    return [json.loads(line) for line in ReferenceTarget.read_injections(directory).splitlines()]
+
+
+async def wait_for_writes(load, status, block_count):
+    expected_count = load.counts[status] + block_count
+    await wait_until(lambda: load.counts[status] >= expected_count)
+
+
+@pytest.mark.parametrize("bug", DEFAULT_PROBABILITIES)
+async def test_bug_affects_only_logged_blocks(tmp_path, bug):
+    probability, is_nonlinearizable, is_divergent = EFFECTS[bug]
+    async with StoreCluster(tmp_path, file_size=8 << 20, bugs={bug: probability}) as cluster:
+        load = RecordedLoad(cluster, Random(1))
+        async with load.run():
+            with cluster.fill_disk("server-0"):
+                await wait_for_writes(load, BlockStatus.REFUSED, 300)
+            await wait_for_writes(load, BlockStatus.OK, 1000)
+            with cluster.stop("server-1"):
+                await wait_for_writes(load, BlockStatus.OK, 1500)
+            await cluster.wait_for_in_sync(lambda in_sync: len(in_sync) == 3)
+            await wait_until(lambda: len(read_injections(tmp_path)) >= 50)
+        await asyncio.sleep(1)  # stale copies and write-back buffers expire
+        await load.read_all_blocks()
+        await asyncio.sleep(1)
+        contents = await load.read_all_blocks()
+        await cluster.wait_for_in_sync(lambda in_sync: len(in_sync) == 3)
+        nonlinearizable = load.find_nonlinearizable_blocks()
+        divergent = load.find_divergent_blocks(contents)
+
+        injections = read_injections(tmp_path)
+        assert {injection["bug"] for injection in injections} == {bug}
+        digests = {}
+        for injection in injections:
+            address = make_address(int(injection["file"].rpartition("f")[2]), injection["block"])
+            digests.setdefault(address, set()).add(injection["sha256"])
+            assert injection["server"] in cluster.servers
+        assert nonlinearizable | divergent <= digests.keys()
+        assert is_nonlinearizable in (None, bool(nonlinearizable))
+        assert bool(divergent) == is_divergent
+        for address in divergent:
+            stored = {hashlib.sha256(data).hexdigest() for data in cluster.read_replicas(address)}
+            assert stored & digests[address]
+
+
+async def test_bugs_spare_the_prefill_and_the_probe_file(tmp_path):
+    async with StoreCluster(tmp_path, bugs=dict.fromkeys(DEFAULT_PROBABILITIES, 1.0)) as cluster:
+        probe = make_address(cluster.layout.file_count, 0)
+        for session_id, address in (1 << 32, 0), (2, probe):
+            session = await cluster.target.open_session(0, session_id)
+            data = Random(session_id).randbytes(100 * 4096)
+            await cluster.write_until_acknowledged(session, address, data)
+            assert await cluster.read_until_successful(session, address, 100) == data
+        assert read_injections(tmp_path) == []
