@@ -1,0 +1,31 @@
+PYTHON ?= python3
+BIN := .venv/bin
+PIP_INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt
+# Each end-to-end test runs a small cluster, so there is one worker per four cores.
+TEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+
+.PHONY: install run test lint
+
+install: .venv/installed
+
+run: install
+	$(BIN)/stamphunt run
+
+test: .venv/installed-dev
+	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist worksteal
+
+lint: .venv/installed-dev
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+.venv/installed: pyproject.toml constraints.txt
+	$(PYTHON) -m venv .venv
+	$(PIP_INSTALL) --editable .
+	$(BIN)/python -m stamphunt.cluster.warmup
+	touch $@
+
+.venv/installed-dev: .venv/installed
+	$(PIP_INSTALL) --editable '.[dev]'
+	touch $@

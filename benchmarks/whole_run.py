@@ -1,0 +1,82 @@
+"""Whole runs on the standard mix: `python -m benchmarks.whole_run [CASE]... [--json]`.
+
+A run that does not end with `pass` fails the benchmark.
+"""
+
+import argparse
+import json
+import os
+import tempfile
+from pathlib import Path
+
+from benchmarks.support.scenarios import STANDARD_MIX, merge_settings, run_scenario
+
+CORE_COUNT = len(os.sched_getaffinity(0))
+KILLS = [{"at": "2s", "every": "5s", "action": "kill", "duration": "2s"}]
+
+CASES = {
+    # The checker alone, unthrottled, against a shared-memory target.
+    "peak": {
+        "target": {"adapter": "memory"},
+        "checker": {"node_count": 3},
+        "workload": {
+            "block_writes_per_second": 0,
+            "client_count": max(2, CORE_COUNT // 2),
+            "host_count": max(2, CORE_COUNT // 8),
+        },
+    },
+    # The journal wait at the target rate.
+    "rated": {
+        "target": {"adapter": "memory"},
+        "workload": {"block_writes_per_second": 20_000, "client_count": 8},
+    },
+    # The reference store with fsync, under kills.
+    "reference": {
+        "workload": {"block_writes_per_second": 22_000, "client_count": 8},
+        "faults": KILLS,
+    },
+}
+for action in ("kill", "pause", "partition"):
+    fault = {"at": "3s", "every": "6s", "action": action, "role": "checker", "duration": "3s"}
+    CASES[f"failover-{action}"] = CASES["peak"] | {"faults": [fault]}
+
+
+def measure_case(name, duration, overrides):
+    settings = merge_settings(merge_settings(STANDARD_MIX, CASES[name]), overrides)
+    settings["duration"] = duration
+    with (
+        tempfile.TemporaryDirectory(dir=".") as directory,
+        tempfile.TemporaryDirectory(dir="/dev/shm") as memory_directory,
+    ):
+        if settings.get("target", {}).get("adapter") == "memory":
+            settings = merge_settings(settings, {"target": {"directory": memory_directory}})
+        verdict = run_scenario(settings, Path(directory, "run"))
+    if verdict["verdict"] != "pass":
+        raise SystemExit(f"{name}: {verdict['verdict']}: {verdict['reasons']}")
+    counts, timings = verdict["counts"], verdict["timings"]
+    write_count = counts["block_writes_acknowledged"]
+    return {
+        "case": name,
+        "block_writes_per_second": round(write_count / timings["load_seconds"]),
+        "block_reads_per_second": round(counts["block_reads_judged"] / timings["load_seconds"]),
+        "block_writes_per_checker_cpu_second": round(write_count / timings["checker_cpu_seconds"]),
+        "checked_write_fraction": verdict["coverage"]["checked_write_fraction"],
+        **timings,
+    }
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="*", help=f"any of {', '.join(CASES)}")
+    parser.add_argument("--duration", default="30s")
+    parser.add_argument("--overrides", type=json.loads, default={}, help="scenario keys as JSON")
+    parser.add_argument("--json", action="store_true")
+    arguments = parser.parse_args()
+    for name in arguments.cases or CASES:
+        result = measure_case(name, arguments.duration, arguments.overrides)
+        lines = (f"{key:40} {value}" for key, value in result.items())
+        print(json.dumps(result) if arguments.json else "\n".join(lines) + "\n", flush=True)
+
+
+if __name__ == "__main__":
+    main()

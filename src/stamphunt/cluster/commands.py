@@ -1,0 +1,165 @@
+"""`stamphunt run` and `stamphunt verify`."""
+
+import asyncio
+import contextlib
+import shutil
+import socket
+from collections.abc import Callable
+from pathlib import Path
+
+from stamphunt.cluster import run_directory as files
+from stamphunt.cluster.agent import run_agent
+from stamphunt.cluster.announcement import Announcement, read_announcement, write_announcement
+from stamphunt.cluster.cluster_file import Cluster, load_cluster
+from stamphunt.cluster.machine import MachineRun
+from stamphunt.cluster.plan import assign_local_endpoints, plan_run
+from stamphunt.cluster.status import create_verdict
+from stamphunt.cluster.status_query import mark_as_stopped
+from stamphunt.faults.environment import enter_fault_namespaces
+from stamphunt.faults.host_config import HostConfig, load_host_config
+from stamphunt.faults.validation import check_faults
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.run import RunSpec
+from stamphunt.model.scenario import Scenario
+from stamphunt.model.verdict import Verdict
+from stamphunt.report.files import write_reports
+from stamphunt.targets.registry import load_adapter
+
+_STATUS_INTERVAL_SECONDS = 0.25
+
+StatusCallback = Callable[[Verdict], None]
+
+
+def run_scenario(
+    scenario: Scenario | None,
+    output_directory: Path,
+    *,
+    resume: bool,
+    cluster_file: Path | None,
+    host_config: Path | None,
+    on_status: StatusCallback,
+) -> Verdict:
+    directory = output_directory.absolute()
+    config = load_host_config(host_config)
+    if resume:
+        spec = files.read_spec(directory)
+        if _has_finished(directory):
+            return files.read_verdict(directory)
+        cluster = _load_cluster_of_run(directory, cluster_file)
+    else:
+        assert scenario is not None
+        cluster = load_cluster(cluster_file) if cluster_file else None
+        spec = plan_run(scenario, cluster)
+    check_faults(spec, 0, config, bool(load_adapter(spec.scenario.target.adapter).services))
+    _check_cluster_is_free(cluster, spec)
+    if not resume:
+        files.create_run_directory(directory)
+        if cluster_file:
+            (directory / files.CLUSTER_LINK).symlink_to(cluster_file.absolute())
+    with files.lock_run_directory(directory):
+        (directory / files.VERDICT_FILE).unlink(missing_ok=True)
+        return _execute_run(_prepare_machine(spec, directory, cluster, False), config, on_status)
+
+
+def verify_run(
+    directory: Path,
+    *,
+    cluster_file: Path | None,
+    host_config: Path | None,
+    on_status: StatusCallback,
+) -> Verdict:
+    directory = directory.absolute()
+    spec = files.read_spec(directory)
+    config = load_host_config(host_config)
+    if not _has_finished(directory):
+        raise ConfigurationError(f"the run in {directory} has not finished; continue it first")
+    cluster = _load_cluster_of_run(directory, cluster_file)
+    if cluster is None and not (directory / "metadata.sqlite").exists():
+        raise ConfigurationError(f"{directory} lacks metadata.sqlite, which verify needs")
+    _check_cluster_is_free(cluster, spec)
+    with files.lock_run_directory(directory):
+        shutil.rmtree(directory / files.VERIFY_DIRECTORY, ignore_errors=True)
+        (directory / files.VERIFY_DIRECTORY).mkdir()
+        files.write_json(directory / files.VERIFY_DIRECTORY / files.SPEC_FILE, spec)
+        return _execute_run(_prepare_machine(spec, directory, cluster, True), config, on_status)
+
+
+def _has_finished(directory: Path) -> bool:
+    has_verdict = (directory / files.VERDICT_FILE).exists()
+    return has_verdict and files.read_verdict(directory).phase == "done"
+
+
+def _load_cluster_of_run(directory: Path, cluster_file: Path | None) -> Cluster | None:
+    link = directory / files.CLUSTER_LINK
+    if link.is_symlink():
+        return load_cluster(cluster_file or link.readlink())
+    if cluster_file:
+        raise ConfigurationError(f"the run in {directory} was not started with --cluster")
+    return None
+
+
+def _check_cluster_is_free(cluster: Cluster | None, spec: RunSpec) -> None:
+    if cluster is None:
+        return
+    cluster.load_credentials()
+    current = read_announcement(cluster)
+    if current and current.is_running and current.spec.layout.run_id != spec.layout.run_id:
+        endpoint = current.spec.endpoints["agent-0"]
+        with (
+            contextlib.suppress(OSError),
+            socket.create_connection((endpoint.host, endpoint.port), 3),
+        ):
+            raise ConfigurationError(
+                f"cluster {cluster.name!r} is busy with run {current.spec.layout.run_id:016x}"
+            )
+
+
+def _prepare_machine(
+    spec: RunSpec, directory: Path, cluster: Cluster | None, is_verify: bool
+) -> MachineRun:
+    if cluster is None:
+        # New addresses keep a copied directory apart from its original.
+        spec = assign_local_endpoints(spec)
+        credentials = files.create_local_credentials(directory)
+    else:
+        credentials = cluster.load_credentials()
+    files.write_json(directory / files.SPEC_FILE, spec)
+    return MachineRun(
+        spec=spec,
+        index=0,
+        directory=directory,
+        credentials=credentials,
+        cluster=cluster,
+        is_verify=is_verify,
+    )
+
+
+def _execute_run(run: MachineRun, config: HostConfig, on_status: StatusCallback) -> Verdict:
+    results = run.directory / files.VERIFY_DIRECTORY if run.is_verify else run.directory
+    status_path = results / files.STATUS_FILE
+    if not status_path.exists():
+        files.write_json(status_path, create_verdict(run.spec))
+    for name in (files.FINDINGS_FILE, files.SAMPLES_FILE):
+        (results / name).touch()
+
+    async def watch_status() -> None:
+        while True:
+            on_status(files.read_json(status_path, Verdict))
+            await asyncio.sleep(_STATUS_INTERVAL_SECONDS)
+
+    try:
+        if run.cluster is None:
+            enter_fault_namespaces(run.spec)
+        else:
+            write_announcement(run.cluster, Announcement(run.spec, True, run.is_verify))
+        with contextlib.suppress(KeyboardInterrupt):
+            run_agent(run, config, watch_status)
+    finally:
+        if run.cluster is not None:
+            with contextlib.suppress(ConfigurationError):
+                write_announcement(run.cluster, Announcement(run.spec, False))
+    if not _has_finished(results):
+        status = mark_as_stopped(files.read_json(status_path, Verdict))
+        files.write_json(results / files.VERDICT_FILE, status)
+    write_reports(results)
+    return files.read_verdict(results)

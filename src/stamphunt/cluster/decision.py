@@ -1,0 +1,80 @@
+"""The rule that turns a run's evidence into `pass`, `fail`, `pending` or `inconclusive`."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from stamphunt.model.findings import FindingGroup
+from stamphunt.model.run import RunSpec
+from stamphunt.model.timeline import FaultEvent
+from stamphunt.model.verdict import Counts, Outcome
+
+
+@dataclass(frozen=True, kw_only=True)
+class Evidence:
+    groups: Sequence[FindingGroup]
+    counts: Counts
+    faults: Sequence[FaultEvent]
+    pending_reasons: Sequence[str]  # what has not been checked; empty once the audit is complete
+    checker_failures: Sequence[str]  # such as lost history
+    judges_load: bool  # whether the load has ended, and is part of this verdict
+
+
+def has_effect(event: FaultEvent) -> bool:
+    return event.role in ("server", "metadata") and event.confirmed and event.block_writes > 0
+
+
+def decide_verdict(spec: RunSpec, evidence: Evidence) -> tuple[Outcome, list[str]]:
+    """Return the verdict and its reasons. A proven finding stands whatever else happened."""
+    failures = [_describe_group(group) for group in evidence.groups if group.waiver is None]
+    doubts = [*evidence.checker_failures, *(_find_doubts(spec, evidence))]
+    waived = [
+        f"waived: {_describe_group(group)} ({group.waiver})"
+        for group in evidence.groups
+        if group.waiver is not None
+    ]
+    reasons = [*failures, *doubts, *evidence.pending_reasons, *waived]
+    if failures:
+        return "fail", reasons
+    if evidence.checker_failures:
+        return "inconclusive", reasons
+    if evidence.pending_reasons:
+        return "pending", reasons
+    if doubts:
+        return "inconclusive", reasons
+    scope = "every read and every" if evidence.judges_load else "every"
+    exception = ", apart from the waived findings" if waived else ""
+    return "pass", [f"{scope} stored byte of every replica matches the history{exception}", *waived]
+
+
+def _describe_group(group: FindingGroup) -> str:
+    servers = f" on {', '.join(group.servers)}" if group.servers else ""
+    return f"{group.count:,} {group.kind} in {group.file_count:,} file(s){servers}"
+
+
+def _find_doubts(spec: RunSpec, evidence: Evidence) -> list[str]:
+    """Return the reasons why the load, although it found nothing, proves too little."""
+    if not evidence.judges_load:
+        return []
+    scenario, counts = spec.scenario, evidence.counts
+    doubts = [
+        f"fault {event.action} on {event.node} failed: {event.error}"
+        for event in evidence.faults
+        if event.error
+    ]
+    if scenario.workload.read_fraction < 1 and not counts.block_writes_acknowledged:
+        doubts.append("the store acknowledged no write")
+    if any(fault.role == "server" for fault in scenario.faults) and not any(
+        map(has_effect, evidence.faults)
+    ):
+        doubts.append(
+            "the faults had no effect: none was confirmed at a server while its replica sets "
+            "were being written"
+        )
+    unjudged = counts.block_reads_abandoned + counts.block_reads_failed
+    limit = scenario.audit.max_abandoned_read_fraction
+    if unjudged > limit * (unjudged + counts.block_reads_judged):
+        doubts.append(
+            f"{unjudged:,} block reads failed or timed out and {counts.block_reads_judged:,} were "
+            f"judged, which exceeds audit.max_abandoned_read_fraction = {limit}"
+        )
+    return doubts

@@ -1,0 +1,145 @@
+"""The body of each forked process."""
+
+import asyncio
+import faulthandler
+import logging
+import os
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import NoReturn
+
+import uvloop
+
+from stamphunt.audit.expected import serve_expected_trees
+from stamphunt.audit.readback import serve_readback
+from stamphunt.audit.scanner import serve_scanner
+from stamphunt.cluster.coordinator import Coordinator
+from stamphunt.cluster.machine import MachineRun
+from stamphunt.cluster.processes import Process
+from stamphunt.cluster.spawner import Event, Failed, Ready, Start
+from stamphunt.faults.validation import needs_volatile_disk
+from stamphunt.history.service import JudgeService
+from stamphunt.journal.node import run_journal
+from stamphunt.metadata.remote import serve_metadata
+from stamphunt.metadata.sqlite import SqliteStore
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.disk import Disk
+from stamphunt.targets.control import serve_replica_probe, serve_target_control
+from stamphunt.targets.registry import load_adapter
+from stamphunt.workload.client import run_client
+from stamphunt.workload.prefill import serve_prefill
+from stamphunt.workload.relay import run_relay
+
+logger = logging.getLogger(__name__)
+
+_MAX_ERROR_CHARACTERS = 1800
+
+
+def configure_logging(log_path: Path, process_name: str) -> None:
+    logging.basicConfig(
+        filename=log_path,
+        level=logging.INFO,
+        format=f"%(asctime)s {process_name} %(levelname)s %(name)s: %(message)s",
+        force=True,
+    )
+
+
+def start_listening(context: NodeContext) -> None:
+    endpoint = context.spec.endpoints[context.name]
+    try:
+        context.network.listen(context.name)
+        context.metrics.start_server(endpoint, context.network.credentials)
+    except OSError as error:
+        raise ConfigurationError(
+            f"{context.name} cannot listen on {endpoint.host}, "
+            f"ports {endpoint.port} and {endpoint.port + 1}: {error.strerror}"
+        ) from error
+
+
+def run_process(
+    run: MachineRun,
+    processes: Mapping[str, Process],
+    command: Start,
+    send_event: Callable[[Event], None],
+) -> int:
+    process = processes[command.name]
+    log_path = run.directory / "logs" / f"{process.node_name}.log"
+    os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+    log_descriptor = os.open(log_path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
+    os.dup2(log_descriptor, 1)
+    os.dup2(log_descriptor, 2)
+    faulthandler.enable(2)
+    configure_logging(log_path, process.name)
+    uvloop.run(_run_until_exit(run, process, command.writer, send_event))
+
+
+async def _run_until_exit(
+    run: MachineRun, process: Process, writer: int, send_event: Callable[[Event], None]
+) -> NoReturn:
+    """Exit from inside the event loop: an orderly shutdown would wait for hung threads."""
+    try:
+        context = _create_context(run, process)
+        task = asyncio.create_task(_run_kind(run, process, context, writer))
+        await asyncio.sleep(0)  # the task registers its handlers
+        if not task.done():
+            if process.name in run.spec.endpoints:
+                start_listening(context)
+            send_event(Ready(process.name))
+        await task
+    except Exception as error:
+        logger.exception("exiting")
+        cause = _get_first_cause(error)
+        is_user_error = isinstance(cause, ConfigurationError)
+        text = str(cause) if is_user_error else repr(cause)
+        send_event(Failed(process.name, text[:_MAX_ERROR_CHARACTERS], is_user_error))
+        os._exit(4)
+    os._exit(0)
+
+
+def _get_first_cause(error: BaseException) -> BaseException:
+    return _get_first_cause(error.exceptions[0]) if isinstance(error, BaseExceptionGroup) else error
+
+
+def _create_context(run: MachineRun, process: Process) -> NodeContext:
+    spec = run.spec
+    directory = run.directory / "nodes" / process.node_name
+    directory.mkdir(parents=True, exist_ok=True)
+    has_services = bool(load_adapter(spec.scenario.target.adapter).services)
+    disk = Disk(directory, needs_volatile_disk(spec, process.role, has_services))
+    source_name = f"relay-{process.node_index}" if process.kind == "client" else process.name
+    return run.create_context(process.name, disk, source_name)
+
+
+async def _run_kind(run: MachineRun, process: Process, context: NodeContext, writer: int) -> None:
+    adapter = load_adapter(run.spec.scenario.target.adapter)
+    if process.is_service:
+        service = next(item for item in adapter.services if item.name == process.kind)
+        await service.run(context)
+        return
+    match process.kind:
+        case "coordinator":
+            await Coordinator(context, run.is_verify).run()
+            return
+        case "metadata":
+            serve_metadata(context.network, SqliteStore(run.directory / "metadata.sqlite"))
+        case "journal":
+            await run_journal(context)
+        case "judge":
+            judges = JudgeService(context)
+            serve_expected_trees(context, judges)
+            await judges.run()
+        case "relay":
+            await run_relay(context)
+        case "client":
+            await run_client(context, adapter(context), writer)
+        case "bulk":
+            target = adapter(context)
+            serve_target_control(context, target)
+            serve_prefill(context, target)
+            serve_readback(context, target)
+        case "scanner":
+            target = adapter(context)
+            serve_replica_probe(context, target)
+            serve_scanner(context, target)
+    await asyncio.Event().wait()

@@ -1,0 +1,50 @@
+"""What all processes of one run on one machine have in common."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from stamphunt.cluster.cluster_file import Cluster
+from stamphunt.cluster.processes import METADATA_PROCESS
+from stamphunt.metadata.etcd import EtcdStore
+from stamphunt.metadata.remote import RemoteStore
+from stamphunt.metadata.store import MetadataStore
+from stamphunt.model.run import RunSpec
+from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.disk import Disk
+from stamphunt.transport.credentials import Credentials
+from stamphunt.transport.network import Network
+
+
+@dataclass(frozen=True, kw_only=True)
+class MachineRun:
+    spec: RunSpec
+    index: int  # of this machine
+    directory: Path  # the output directory on the coordinator's machine
+    credentials: Credentials
+    cluster: Cluster | None  # None in a local run
+    is_verify: bool = False  # only audit again
+
+    def create_context(self, name: str, disk: Disk, source_name: str | None) -> NodeContext:
+        """Connections of a local run start at the address of process `source_name`."""
+        endpoints = self.spec.endpoints
+        source_host = endpoints[source_name].host if source_name and not self.cluster else None
+        network = Network(endpoints, self.credentials, source_host)
+        metadata: MetadataStore
+        if self.cluster is None:
+            metadata = RemoteStore(network, METADATA_PROCESS)
+        else:
+            metadata = open_etcd(self.cluster, f"{self.spec.layout.run_id:016x}/")
+        return NodeContext(
+            spec=self.spec,
+            name=name,
+            index=int(name.rpartition("-")[2]),
+            network=network,
+            metadata=metadata,
+            disk=disk,
+            safe_directory=self.directory,
+        )
+
+
+def open_etcd(cluster: Cluster, key_prefix: str = "") -> EtcdStore:
+    prefix = f"stamphunt/{cluster.name}/{key_prefix}"
+    return EtcdStore(cluster.etcd, prefix, Path(cluster.credentials))

@@ -1,0 +1,158 @@
+"""The coordinator's view of the machines: enters crashes and outages in the fault timeline."""
+
+import asyncio
+import contextlib
+from typing import NoReturn
+
+from stamphunt.cluster import protocol
+from stamphunt.cluster.processes import Process, get_machine_index, list_processes
+from stamphunt.cluster.protocol import AgentReport, CpuUsage
+from stamphunt.faults.timeline import Timeline
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.roles import Role
+from stamphunt.runtime.context import NodeContext
+from stamphunt.transport.method import Method, Request, Response, RpcError
+
+_POLL_INTERVAL_SECONDS = 0.5
+_CALL_TIMEOUT_SECONDS = 3.0
+_INJECTION_TIMEOUT_SECONDS = 30.0
+
+_Node = tuple[Role, int]
+
+
+class MachineMonitor:
+    def __init__(self, context: NodeContext, timeline: Timeline) -> None:
+        self._context = context
+        self._timeline = timeline
+        self._machine_indexes = range(len(context.spec.machine_names))
+        self._processes: dict[str, Process] = {}
+        self._nodes: list[set[_Node]] = [set() for _ in self._machine_indexes]
+        for process in list_processes(context.spec):
+            self._processes[process.name] = process
+            machine_index = get_machine_index(context.spec, process)
+            self._nodes[machine_index].add((process.role, process.node_index))
+        self._reports: dict[int, AgentReport] = {}
+        self._locks = [asyncio.Lock() for _ in self._machine_indexes]
+        self._open_events: dict[_Node, str] = {
+            (event.role, event.index): event.id
+            for event in timeline.get_events()
+            if event.action in ("crash", "unreachable") and event.end_seconds is None
+            if event.role != "metadata"
+        }
+        self.errors: dict[int, str] = dict.fromkeys(self._machine_indexes, "not contacted yet")
+        self.is_starting = True  # machines that have not come up yet are no faults
+
+    async def run(self) -> None:
+        await asyncio.gather(*map(self._poll_forever, self._machine_indexes))
+
+    async def refresh(self) -> None:
+        """Poll the machines of the servers now."""
+        await asyncio.gather(
+            *map(self._poll_agent, {*self._context.spec.machine_indexes["server"]})
+        )
+
+    def check_configuration(self) -> None:
+        for index, report in self._reports.items():
+            if report.configuration_error:
+                name = self._context.spec.machine_names[index]
+                raise ConfigurationError(f"machine {name}: {report.configuration_error}")
+
+    def get_warnings(self) -> list[str]:
+        names = self._context.spec.machine_names
+        return [
+            *(
+                f"machine {names[index]} is unreachable: {text}"
+                for index, text in self.errors.items()
+            ),
+            *(
+                f"{name} exited unexpectedly {crash.count} time(s): {crash.error}"
+                for report in self._reports.values()
+                for name, crash in report.crashes.items()
+            ),
+        ]
+
+    async def get_cpu_usage(self) -> CpuUsage:
+        usages = await self._call_agents(protocol.GET_CPU_USAGE, None)
+        return CpuUsage(
+            sum(usage.checker_seconds for usage in usages),
+            sum(usage.target_seconds for usage in usages),
+        )
+
+    async def stop_clients(self) -> None:
+        await self._call_agents(protocol.STOP_CLIENTS, None)
+
+    async def collect_injections(self) -> bytes:
+        async def read_machine(index: int) -> bytes:
+            data = b""
+            with contextlib.suppress(RpcError):
+                while chunk := await self._context.network.call(
+                    f"agent-{index}",
+                    protocol.READ_INJECTIONS,
+                    len(data),
+                    _INJECTION_TIMEOUT_SECONDS,
+                ):
+                    data += chunk
+            return data
+
+        reachable = [index for index in self._machine_indexes if index not in self.errors]
+        return b"".join(await asyncio.gather(*map(read_machine, reachable)))
+
+    async def _call_agents(
+        self, method: Method[Request, Response], request: Request
+    ) -> list[Response]:
+        """Return the replies of the agents that answer."""
+
+        async def call_agent(index: int) -> list[Response]:
+            with contextlib.suppress(RpcError):
+                network = self._context.network
+                return [await network.call(f"agent-{index}", method, request, timeout)]
+            return []
+
+        timeout = 3 * _CALL_TIMEOUT_SECONDS
+        reachable = [index for index in self._machine_indexes if index not in self.errors]
+        return [
+            item for items in await asyncio.gather(*map(call_agent, reachable)) for item in items
+        ]
+
+    async def _poll_forever(self, index: int) -> NoReturn:
+        while True:
+            await self._poll_agent(index)
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+    async def _poll_agent(self, index: int) -> None:
+        async with self._locks[index]:
+            try:
+                report = await self._context.network.call(
+                    f"agent-{index}", protocol.GET_REPORT, None, _CALL_TIMEOUT_SECONDS
+                )
+            except RpcError as error:
+                self.errors[index] = str(error)
+                if not self.is_starting:
+                    await self._begin_events("unreachable", self._nodes[index])
+                return
+            self.errors.pop(index, None)
+            previous = self._reports.get(index) or AgentReport(report.incarnation, {}, "")
+            self._reports[index] = report
+            crashed: set[_Node] = set()
+            down: set[_Node] = set()
+            for name, crash in report.crashes.items():
+                process = self._processes.get(name)
+                if process is None or process.kind == "scanner":
+                    continue
+                earlier = previous.crashes.get(name)
+                if crash.is_down:
+                    down.add((process.role, process.node_index))
+                if earlier is None or earlier.count != crash.count:
+                    crashed.add((process.role, process.node_index))
+            if previous.incarnation != report.incarnation:
+                crashed = self._nodes[index]
+            await self._begin_events("crash", crashed)
+            for node in (self._nodes[index] & self._open_events.keys()) - down - crashed:
+                await self._timeline.end_event(self._open_events.pop(node))
+
+    async def _begin_events(self, action: str, nodes: set[_Node]) -> None:
+        for role, index in sorted(nodes - self._open_events.keys()):
+            event = await self._timeline.begin_event(
+                action=action, role=role, index=index, planned=False, confirmed=action == "crash"
+            )
+            self._open_events[role, index] = event.id

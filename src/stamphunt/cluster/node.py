@@ -1,0 +1,126 @@
+"""`stamphunt node`: takes part in each run that is announced to the cluster."""
+
+import asyncio
+import logging
+import multiprocessing
+import os
+import select
+import signal
+import sys
+from multiprocessing.process import BaseProcess
+from pathlib import Path
+
+from stamphunt.cluster import protocol
+from stamphunt.cluster.agent import STOP_SIGNALS, run_agent
+from stamphunt.cluster.announcement import Announcement, read_announcement
+from stamphunt.cluster.cluster_file import Cluster, load_cluster
+from stamphunt.cluster.entry_points import start_listening
+from stamphunt.cluster.machine import MachineRun
+from stamphunt.cluster.run_directory import lock_run_directory
+from stamphunt.cluster.spawner import set_parent_death_signal
+from stamphunt.cluster.warmup import load_all_kernels
+from stamphunt.faults.host_config import HostConfig, load_host_config
+from stamphunt.faults.validation import check_faults
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.roles import ROLES
+from stamphunt.runtime.disk import Disk
+from stamphunt.targets.registry import load_adapter
+
+logger = logging.getLogger(__name__)
+
+_POLL_INTERVAL_SECONDS = 1.0
+
+
+def run_node(
+    cluster_file: Path, machine_name: str, host_config: Path | None, stop_on_end_of_input: bool
+) -> None:
+    cluster = load_cluster(cluster_file)
+    names = [machine.name for machine in cluster.machines]
+    if machine_name not in names:
+        raise ConfigurationError(f"{cluster_file} has no machine {machine_name!r}; it has {names}")
+    cluster.load_credentials()
+    config = load_host_config(host_config)
+    logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {machine_name}: %(message)s")
+    load_all_kernels()
+    stop_signals: list[int] = []
+    for number in STOP_SIGNALS:
+        signal.signal(number, lambda received, _: stop_signals.append(received))
+    logger.info("waiting for a run")
+    announced: Announcement | None = None
+    agent: BaseProcess | None = None
+    try:
+        while not stop_signals:
+            try:
+                latest = read_announcement(cluster)
+            except ConfigurationError as error:
+                logger.warning("%s", error)
+                latest = announced
+            if latest != announced or (agent is not None and not agent.is_alive()):
+                _stop_agent(agent)
+                announced, agent = latest, _start_agent(cluster, machine_name, config, latest)
+            inputs = [sys.stdin] if stop_on_end_of_input else []
+            if select.select(inputs, [], [], _POLL_INTERVAL_SECONDS)[0] and not os.read(0, 4096):
+                break
+    finally:
+        _stop_agent(agent)
+
+
+def _start_agent(
+    cluster: Cluster, machine_name: str, config: HostConfig, announcement: Announcement | None
+) -> BaseProcess | None:
+    if announcement is None or machine_name not in announcement.spec.machine_names:
+        return None
+    spec = announcement.spec
+    run = MachineRun(
+        spec=spec,
+        index=spec.machine_names.index(machine_name),
+        directory=Path(cluster.data_directory, spec.layout.directory, machine_name),
+        credentials=cluster.load_credentials(),
+        cluster=cluster,
+        is_verify=announcement.is_verify,
+    )
+    state = "running" if announcement.is_running else "ended"
+    logger.info(
+        "run %016x is %s; data and logs are in %s", spec.layout.run_id, state, run.directory
+    )
+    if not announcement.is_running and run.index not in spec.machine_indexes["checker"]:
+        return None
+    agent = multiprocessing.get_context("fork").Process(
+        target=_run_machine, args=(run, config, announcement.is_running)
+    )
+    agent.start()
+    return agent
+
+
+def _stop_agent(agent: BaseProcess | None) -> None:
+    if agent is not None:
+        agent.terminate()
+        agent.join()
+
+
+def _run_machine(run: MachineRun, config: HostConfig, is_running: bool) -> None:
+    set_parent_death_signal(signal.SIGTERM)
+    for number in STOP_SIGNALS:
+        signal.signal(number, signal.SIG_DFL)
+    has_services = bool(load_adapter(run.spec.scenario.target.adapter).services)
+    try:
+        run.directory.mkdir(parents=True, exist_ok=True)
+        if is_running and not run.is_verify:
+            check_faults(run.spec, run.index, config, has_services)
+    except (ConfigurationError, OSError) as error:
+        logger.error("%s", error)
+        asyncio.run(_report_error(run, str(error)))
+    with lock_run_directory(run.directory):
+        run_agent(run, config, _wait_forever, ROLES if is_running else ["checker"])
+
+
+async def _wait_forever() -> None:
+    await asyncio.Event().wait()
+
+
+async def _report_error(run: MachineRun, error: str) -> None:
+    """Answer the coordinator with `error`, so that the run stops with the cause."""
+    context = run.create_context(f"agent-{run.index}", Disk(run.directory), None)
+    context.network.register(protocol.GET_REPORT, lambda *_: protocol.AgentReport("", {}, error))
+    start_listening(context)
+    await _wait_forever()

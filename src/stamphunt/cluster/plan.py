@@ -1,0 +1,153 @@
+"""Turn a scenario, and optionally a cluster file, into the description of a run."""
+
+import ipaddress
+import secrets
+import socket
+from collections import Counter
+
+from msgspec import structs
+
+from stamphunt.cluster.cluster_file import Cluster
+from stamphunt.cluster.processes import METADATA_PROCESS, get_machine_index, list_processes
+from stamphunt.faults.validation import use_real_disk_faults
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.layout import Layout
+from stamphunt.model.roles import ROLES, Role
+from stamphunt.model.run import Endpoint, RunSpec
+from stamphunt.model.scenario import Contract, Scenario
+from stamphunt.targets.registry import load_adapter
+
+_PORTS_PER_PROCESS = 2
+_LOCAL_PORT_COUNT = 32
+_LOCAL_NODE_BITS = 12
+
+
+def plan_layout(scenario: Scenario) -> Layout:
+    file_blocks = scenario.workload.file_size // scenario.block_size
+    return Layout(
+        run_id=secrets.randbits(63),
+        block_size=scenario.block_size,
+        file_count=scenario.workload.file_count,
+        file_blocks=file_blocks,
+        prefill_blocks=int(file_blocks * scenario.workload.prefill_fraction),
+        region_blocks=scenario.checker.region_size // scenario.block_size,
+        shard_count=scenario.checker.shard_count or scenario.checker.node_count,
+    )
+
+
+def resolve_contract(scenario: Scenario) -> Contract:
+    overrides = structs.asdict(scenario.contract)
+    contract = structs.replace(
+        load_adapter(scenario.target.adapter).get_contract(scenario),
+        **{key: value for key, value in overrides.items() if value is not None},
+    )
+    if contract.late_write_window is None:
+        return structs.replace(contract, late_write_window=contract.heal_window)
+    return contract
+
+
+def plan_run(scenario: Scenario, cluster: Cluster | None) -> RunSpec:
+    spec = RunSpec(
+        scenario=scenario,
+        layout=plan_layout(scenario),
+        contract=resolve_contract(scenario),
+        server_names=load_adapter(scenario.target.adapter).get_server_names(scenario),
+        endpoints={},
+    )
+    _check_server_indexes(spec)
+    if cluster is not None:
+        return _assign_machines(spec, cluster)
+    return assign_local_endpoints(
+        structs.replace(
+            spec,
+            machine_indexes={role: [0] * spec.get_node_count(role) for role in ROLES},
+            real_disk_faults=use_real_disk_faults(scenario),
+        )
+    )
+
+
+def assign_local_endpoints(spec: RunSpec) -> RunSpec:
+    """Give each node its own loopback address, in a random block so that runs do not collide."""
+    block = 16 + secrets.randbelow((1 << 24 - _LOCAL_NODE_BITS) - 17)
+    first_address = ipaddress.IPv4Address(127 << 24 | block << _LOCAL_NODE_BITS | 1)
+    first_port = _find_free_ports(str(first_address))
+    endpoints = {
+        "agent-0": Endpoint(str(first_address), first_port),
+        METADATA_PROCESS: Endpoint(str(first_address), first_port + _PORTS_PER_PROCESS),
+    }
+    addresses: dict[str, str] = {}
+    port_counts: Counter[str] = Counter()
+    for process in list_processes(spec):
+        if process.kind != "client":
+            host = addresses.setdefault(process.node_name, str(first_address + len(addresses) + 1))
+            endpoints[process.name] = Endpoint(host, first_port + port_counts[host])
+            port_counts[host] += _PORTS_PER_PROCESS
+    return structs.replace(spec, endpoints=endpoints)
+
+
+def _find_free_ports(host: str) -> int:
+    """Return the first of a range of ports, below the ephemeral ones, that nothing listens on."""
+    for _ in range(100):
+        first_port = 10000 + secrets.randbelow(20000)
+        try:
+            for port in range(first_port, first_port + _LOCAL_PORT_COUNT):
+                socket.create_server((host, port)).close()
+        except OSError as error:
+            last_error = error
+        else:
+            return first_port
+    raise ConfigurationError(f"cannot listen on loopback address {host}: {last_error}")
+
+
+def _check_server_indexes(spec: RunSpec) -> None:
+    for fault in spec.scenario.faults:
+        node_count = spec.get_node_count(fault.role)
+        if any(index >= node_count for index in fault.nodes) or not node_count:
+            raise ConfigurationError(
+                f"faults.nodes = {fault.nodes}: the run has {node_count} {fault.role} nodes"
+            )
+
+
+def _assign_machines(spec: RunSpec, cluster: Cluster) -> RunSpec:
+    machines = cluster.get_machines()
+    machine_indexes: dict[Role, list[int]] = {"coordinator": [0]}
+    for role in ("checker", "client"):
+        machine_indexes[role] = _deal_nodes(spec, cluster, role)
+    if len(set(machine_indexes["checker"])) < spec.get_node_count("checker"):
+        raise ConfigurationError(
+            f"checker.node_count = {spec.get_node_count('checker')} needs as many machines with "
+            "the role 'checker', so that the copies of a record are on different machines"
+        )
+    owners = {name: index for index, item in enumerate(machines) for name in item.servers}
+    if not owners:
+        machine_indexes["server"] = _deal_nodes(spec, cluster, "server")
+    elif missing := [name for name in spec.server_names if name not in owners]:
+        raise ConfigurationError(f"no machine of the cluster file lists servers = {missing}")
+    else:
+        machine_indexes["server"] = [owners[name] for name in spec.server_names]
+    spec = structs.replace(
+        spec, machine_names=tuple(item.name for item in machines), machine_indexes=machine_indexes
+    )
+    endpoints = {
+        f"agent-{index}": Endpoint(item.address, item.port) for index, item in enumerate(machines)
+    }
+    next_ports = [item.port for item in machines]
+    for process in list_processes(spec):
+        if process.kind != "client":
+            index = get_machine_index(spec, process)
+            next_ports[index] += _PORTS_PER_PROCESS
+            endpoints[process.name] = Endpoint(machines[index].address, next_ports[index])
+    if len(set(endpoints.values())) < len(endpoints):
+        raise ConfigurationError(
+            "machines of the cluster file that share an address have overlapping port ranges; "
+            f"each listening process takes {_PORTS_PER_PROCESS} ports from machines.port upward"
+        )
+    return structs.replace(spec, endpoints=endpoints)
+
+
+def _deal_nodes(spec: RunSpec, cluster: Cluster, role: Role) -> list[int]:
+    candidates = [index for index, item in enumerate(cluster.get_machines()) if role in item.roles]
+    node_count = spec.get_node_count(role)
+    if node_count and not candidates:
+        raise ConfigurationError(f"no machine of the cluster file has the role {role!r}")
+    return [candidates[index % len(candidates)] for index in range(node_count)]

@@ -1,0 +1,52 @@
+"""The processes that make up a run."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from stamphunt.model.roles import Role
+from stamphunt.model.run import RunSpec
+from stamphunt.targets.registry import load_adapter
+
+METADATA_PROCESS = "metadata-0"
+
+_CHECKER_KINDS: dict[Role, tuple[str, ...]] = {
+    "coordinator": ("coordinator",),
+    "checker": ("journal", "judge"),
+    "server": ("scanner",),
+    "client": ("relay", "bulk"),
+}
+
+
+class Process(NamedTuple):
+    kind: str
+    number: int
+    role: Role
+    node_index: int
+    is_service: bool = False  # part of the store under test
+
+    @property
+    def name(self) -> str:
+        return f"{self.kind}-{self.number}"
+
+    @property
+    def node_name(self) -> str:
+        return f"{self.role}-{self.node_index}"
+
+
+def list_processes(spec: RunSpec) -> Iterator[Process]:
+    """Yield every process but the agents and the metadata store, in start order."""
+    services = load_adapter(spec.scenario.target.adapter).services
+    for role, kinds in _CHECKER_KINDS.items():
+        for index in range(spec.get_node_count(role)):
+            for service in services:
+                if service.role == role:
+                    yield Process(service.name, index, role, index, is_service=True)
+            for kind in kinds:
+                yield Process(kind, index, role, index)
+    workload = spec.scenario.workload
+    for index in range(workload.client_count):
+        yield Process("client", index, "client", index % workload.host_count)
+
+
+def get_machine_index(spec: RunSpec, process: Process) -> int:
+    return spec.machine_indexes[process.role][process.node_index]

@@ -1,0 +1,41 @@
+"""RPC methods of the agents and the coordinator."""
+
+from msgspec import Struct
+
+from stamphunt.model.timeline import FaultEvent
+from stamphunt.transport.method import Method
+
+
+class Crash(Struct):
+    """The unplanned exits of one process."""
+
+    count: int
+    error: str  # the newest
+    is_down: bool
+
+
+class AgentReport(Struct):
+    incarnation: str  # changes when the agent, and so every process of its machine, restarts
+    crashes: dict[str, Crash]  # by process name
+    configuration_error: str  # the first that a process reported
+
+
+class CpuUsage(Struct):
+    checker_seconds: float = 0.0
+    target_seconds: float = 0.0
+
+
+GET_REPORT: Method[None, AgentReport] = Method("agent.get_report", None, AgentReport)
+GET_CPU_USAGE: Method[None, CpuUsage] = Method("agent.get_cpu_usage", None, CpuUsage)
+SELECT_DEAD_WRITERS: Method[list[int], list[int]] = Method(
+    "agent.select_dead_writers", list[int], list[int]
+)
+STOP_CLIENTS: Method[None, None] = Method("agent.stop_clients", None, None)
+# The request is a byte offset. An empty reply is the end.
+READ_INJECTIONS: Method[int, bytes] = Method("agent.read_injections", int, bytes)
+# The request is (is_begin, server name or index).
+RECORD_FAULT: Method[tuple[bool, str], FaultEvent] = Method(
+    "coordinator.record_fault", tuple[bool, str], FaultEvent
+)
+
+STATUS_KEY = "coordinator/status"

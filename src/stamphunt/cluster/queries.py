@@ -1,0 +1,122 @@
+"""Commands that talk to a run from outside: `explain`, `fault` and a cluster's `status`."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TypeVar
+
+from msgspec import msgpack
+
+from stamphunt.cluster import protocol
+from stamphunt.cluster.announcement import read_announcement
+from stamphunt.cluster.cluster_file import load_cluster
+from stamphunt.cluster.machine import MachineRun
+from stamphunt.cluster.run_directory import CLUSTER_LINK, get_running_pid, read_spec
+from stamphunt.cluster.status_query import mark_as_stopped
+from stamphunt.faults.environment import join_network_namespace
+from stamphunt.history.client import HistoryClient
+from stamphunt.history.saved import explain_saved_block, resolve_address
+from stamphunt.journal.client import JournalClient
+from stamphunt.metadata.retry import retry_until_available
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.explanation import BlockExplanation
+from stamphunt.model.run import COORDINATOR
+from stamphunt.model.timeline import FaultEvent
+from stamphunt.model.verdict import Verdict
+from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.disk import Disk
+from stamphunt.transport.credentials import TOKEN_FILE, Credentials
+from stamphunt.transport.method import RemoteError, RpcError
+
+T = TypeVar("T")
+
+_TIMEOUT_SECONDS = 60.0
+
+
+def read_cluster_status(cluster_file: Path) -> Verdict:
+    run, is_running = _locate_cluster_run(cluster_file)
+
+    async def read_entry(context: NodeContext) -> Verdict:
+        entry = await retry_until_available(lambda: context.metadata.get(protocol.STATUS_KEY))
+        if entry is None:
+            raise ConfigurationError(f"the run on {cluster_file} has not published a status yet")
+        return msgpack.decode(entry.value, type=Verdict)
+
+    status = _query_run(run, read_entry)
+    return status if is_running or status.phase == "done" else mark_as_stopped(status)
+
+
+def explain_block(location: Path, file: str, block: int) -> BlockExplanation:
+    run = _locate_live_run(location)
+    if run is None:
+        return explain_saved_block(
+            location, resolve_address(read_spec(location).layout, file, block)
+        )
+    address = resolve_address(run.spec.layout, file, block)
+    return _query_run(
+        run, lambda context: HistoryClient(context, JournalClient(context)).explain_block(address)
+    )
+
+
+def record_fault(location: Path, begin: bool, server: str) -> FaultEvent:
+    run = _locate_live_run(location)
+    if run is None:
+        read_spec(location)
+        raise ConfigurationError(f"the run in {location} is not running")
+
+    async def call_coordinator(context: NodeContext) -> FaultEvent:
+        while True:
+            try:
+                request = begin, server
+                return await context.network.call(COORDINATOR, protocol.RECORD_FAULT, request, None)
+            except RemoteError as error:
+                raise ConfigurationError(str(error).partition(": ")[2]) from error
+            except RpcError:
+                await asyncio.sleep(0.2)  # the coordinator may be restarting
+
+    return _query_run(run, call_coordinator)
+
+
+def _locate_cluster_run(cluster_file: Path) -> tuple[MachineRun, bool]:
+    cluster = load_cluster(cluster_file)
+    credentials = cluster.load_credentials()
+    announcement = read_announcement(cluster)
+    if announcement is None:
+        raise ConfigurationError(f"no run has been started on the cluster in {cluster_file}")
+    run = MachineRun(
+        spec=announcement.spec, index=0, directory=Path(), credentials=credentials, cluster=cluster
+    )
+    return run, announcement.is_running
+
+
+def _locate_live_run(location: Path) -> MachineRun | None:
+    if location.is_file():
+        return _locate_cluster_run(location)[0]
+    pid = get_running_pid(location)
+    if pid is None:
+        return None
+    if (location / CLUSTER_LINK).is_symlink():
+        return _locate_cluster_run((location / CLUSTER_LINK).readlink())[0]
+    try:
+        credentials = Credentials((location / TOKEN_FILE).read_bytes())
+    except OSError as error:
+        raise ConfigurationError(f"cannot read {error.filename}: {error.strerror}") from error
+    join_network_namespace(pid)
+    return MachineRun(
+        spec=read_spec(location), index=0, directory=location, credentials=credentials, cluster=None
+    )
+
+
+def _query_run(run: MachineRun, query: Callable[[NodeContext], Awaitable[T]]) -> T:
+    async def run_query() -> T:
+        context = run.create_context("query-0", Disk(run.directory), None)
+        try:
+            return await asyncio.wait_for(query(context), _TIMEOUT_SECONDS)
+        except TimeoutError:
+            raise ConfigurationError(
+                f"the run's nodes did not answer within {_TIMEOUT_SECONDS:g} s"
+            ) from None
+        finally:
+            context.network.close()
+
+    return asyncio.run(run_query())

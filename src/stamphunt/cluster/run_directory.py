@@ -1,0 +1,124 @@
+"""The files of a run's output directory."""
+
+import contextlib
+import fcntl
+import os
+import secrets
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TypeVar
+
+from msgspec import DecodeError, Struct, json
+
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.run import FORMAT_VERSION, RunSpec
+from stamphunt.model.verdict import Verdict
+from stamphunt.runtime.disk import replace_file
+from stamphunt.transport.credentials import TOKEN_FILE, Credentials
+
+T = TypeVar("T")
+
+SPEC_FILE = "run.json"
+STATUS_FILE = "status.json"
+VERDICT_FILE = "verdict.json"
+FINDINGS_FILE = "findings.jsonl"
+SAMPLES_FILE = "samples.jsonl"
+INJECTIONS_FILE = "injections.jsonl"
+CLUSTER_LINK = "cluster.toml"
+VERIFY_DIRECTORY = "verify"
+
+_LOCK_FILE = "lock"
+_LOCK_TIMEOUT_SECONDS = 5.0
+
+
+class _Versioned(Struct):
+    format_version: int
+
+
+def write_json(path: Path, value: object, durable: bool = True) -> None:
+    replace_file(path, json.format(json.encode(value)) + b"\n", durable)
+
+
+def read_json(path: Path, value_type: type[T]) -> T:
+    try:
+        data = path.read_bytes()
+        version = json.decode(data, type=_Versioned).format_version
+        if version > FORMAT_VERSION:
+            raise ConfigurationError(
+                f"{path} has format_version {version}; this release reads up to {FORMAT_VERSION}"
+            )
+        return json.decode(data, type=value_type)
+    except OSError as error:
+        raise ConfigurationError(
+            f"{path.parent} is not the output directory of a run: {path.name}: {error.strerror}"
+        ) from error
+    except DecodeError as error:
+        raise ConfigurationError(f"{path} is damaged: {error}") from error
+
+
+def read_spec(directory: Path) -> RunSpec:
+    return read_json(directory / SPEC_FILE, RunSpec)
+
+
+def read_verdict(directory: Path) -> Verdict:
+    """Return the final verdict, or else the verdict so far."""
+    name = VERDICT_FILE if (directory / VERDICT_FILE).exists() else STATUS_FILE
+    return read_json(directory / name, Verdict)
+
+
+def create_run_directory(directory: Path) -> None:
+    try:
+        directory.mkdir(parents=True, exist_ok=True)
+        is_used = any(directory.iterdir())
+        if not is_used:
+            (directory / _LOCK_FILE).touch()
+    except OSError as error:
+        raise ConfigurationError(
+            f"cannot create the output directory {directory}: {error.strerror}"
+        ) from error
+    if is_used:
+        hint = ", or continue its run with --resume" if (directory / SPEC_FILE).exists() else ""
+        raise ConfigurationError(f"output directory {directory} is not empty; name another{hint}")
+
+
+def create_local_credentials(directory: Path) -> Credentials:
+    """Create a new token, which keeps other users of this machine away from the run's ports."""
+    token = secrets.token_hex(32).encode()
+    path = directory / TOKEN_FILE
+    path.unlink(missing_ok=True)
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as stream:
+        stream.write(token)
+    return Credentials(token)
+
+
+@contextlib.contextmanager
+def lock_run_directory(directory: Path) -> Iterator[None]:
+    """Forked processes inherit the lock, so it is free only when the last of them is dead."""
+    with (directory / _LOCK_FILE).open("a+") as stream:
+        deadline = time.monotonic() + _LOCK_TIMEOUT_SECONDS
+        while not _try_lock(stream.fileno(), fcntl.LOCK_EX):
+            if time.monotonic() > deadline:
+                raise ConfigurationError(f"the run in {directory} is still running")
+            time.sleep(0.05)
+        stream.truncate(0)
+        print(os.getpid(), file=stream, flush=True)
+        yield
+
+
+def get_running_pid(directory: Path) -> int | None:
+    """Return the process ID of the `stamphunt run` that holds the directory, if any."""
+    with (
+        contextlib.suppress(FileNotFoundError, ValueError),
+        (directory / _LOCK_FILE).open() as stream,
+    ):
+        return None if _try_lock(stream.fileno(), fcntl.LOCK_SH) else int(stream.read())
+    return None
+
+
+def _try_lock(descriptor: int, mode: int) -> bool:
+    try:
+        fcntl.flock(descriptor, mode | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True

@@ -1,0 +1,95 @@
+"""Assembles the verdict so far from what the coordinator's parts know."""
+
+import platform
+from collections.abc import Sequence
+from importlib.metadata import version
+
+from stamphunt.audit.auditor import AuditProgress
+from stamphunt.cluster.decision import has_effect
+from stamphunt.cluster.state import CoordinatorState
+from stamphunt.history.client import ShardStatus
+from stamphunt.model.histogram import create_histogram, get_percentile_ms
+from stamphunt.model.run import RunSpec
+from stamphunt.model.scenario_file import describe_scenario
+from stamphunt.model.timeline import FaultEvent
+from stamphunt.model.verdict import Counts, Coverage, Timings, Verdict
+
+
+def create_verdict(spec: RunSpec) -> Verdict:
+    """Return the verdict of a run that has not started yet."""
+    packages = ("stamphunt", "numba", "numpy")
+    return Verdict(
+        verdict="pending",
+        reasons=["the nodes are starting"],
+        waivers=spec.scenario.waivers,
+        heal_window_seconds=spec.contract.heal_window,
+        run_id=f"{spec.layout.run_id:016x}",
+        seed=spec.scenario.seed,
+        versions={
+            "python": platform.python_version(),
+            **{name: version(name) for name in packages},
+        },
+        scenario=describe_scenario(spec.scenario),
+    )
+
+
+def _sum_counts(shards: Sequence[ShardStatus], name: str) -> int:
+    return sum(getattr(shard.counts, name) for shard in shards)
+
+
+def compute_counts(
+    shards: Sequence[ShardStatus], audit: AuditProgress | None, healed_fault_count: int
+) -> Counts:
+    counts = Counts(
+        block_writes_acknowledged=_sum_counts(shards, "writes_acknowledged"),
+        block_writes_unknown=_sum_counts(shards, "writes_unknown"),
+        block_writes_refused=_sum_counts(shards, "writes_refused"),
+        block_reads_judged=_sum_counts(shards, "reads_judged"),
+        block_reads_failed=_sum_counts(shards, "reads_failed"),
+        block_reads_abandoned=_sum_counts(shards, "reads_abandoned"),
+        block_reads_mixed=_sum_counts(shards, "reads_mixed"),
+        blocks_prefilled=max((shard.counts.blocks_prefilled for shard in shards), default=0),
+        faults_healed=healed_fault_count,
+    )
+    if audit is not None:
+        counts.blocks_read_back = audit.blocks_read_back
+        counts.replica_blocks_verified = audit.replica_blocks_verified
+        counts.replica_blocks_pending = audit.replica_blocks_pending
+    return counts
+
+
+def compute_coverage(
+    shards: Sequence[ShardStatus], audit: AuditProgress | None, faults: Sequence[FaultEvent]
+) -> Coverage:
+    acknowledged = _sum_counts(shards, "writes_acknowledged")
+    unchecked = _sum_counts(shards, "writes_overwritten_unread")
+    coverage = Coverage(
+        checked_write_fraction=round(1 - unchecked / acknowledged, 6) if acknowledged else 0.0,
+        unknown_writes_applied=_sum_counts(shards, "unknown_writes_applied"),
+        unknown_writes_not_applied=_sum_counts(shards, "unknown_writes_not_applied"),
+        faults_with_effect=sum(map(has_effect, faults)),
+    )
+    if audit is not None:
+        coverage.audited_bytes_by_server = audit.audited_bytes_by_server
+        coverage.audit_round_count = audit.round_count
+        coverage.audit_traffic_bytes = audit.traffic_bytes
+    return coverage
+
+
+def compute_timings(
+    state: CoordinatorState, shards: Sequence[ShardStatus], audit: AuditProgress | None, now: float
+) -> Timings:
+    lag_histogram = sum((shard.lag_histogram for shard in shards), create_histogram())
+    return Timings(
+        startup_seconds=state.get_seconds_between("starting", "prefill", now),
+        prefill_seconds=state.get_seconds_between("prefill", "load", now),
+        load_seconds=state.get_seconds_between("load", "drain", now),
+        final_audit_seconds=round(audit.scan_seconds, 3) if audit else 0.0,
+        time_to_verdict_seconds=state.get_seconds_between("drain", "done", now),
+        journal_wait_p50_ms=get_percentile_ms(state.journal_wait_histogram, 50),
+        journal_wait_p99_ms=get_percentile_ms(state.journal_wait_histogram, 99),
+        journal_wait_max_ms=round(state.journal_wait_max_seconds * 1000, 3),
+        judge_lag_p99_ms=get_percentile_ms(lag_histogram, 99),
+        blind_interval_p50_ms=get_percentile_ms(state.blind_interval_histogram, 50),
+        blind_interval_p99_ms=get_percentile_ms(state.blind_interval_histogram, 99),
+    )

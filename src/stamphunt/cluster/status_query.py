@@ -1,0 +1,26 @@
+"""`stamphunt status`. It imports little, so that it answers quickly."""
+
+from pathlib import Path
+
+from stamphunt.cluster.run_directory import VERDICT_FILE, get_running_pid, read_verdict
+from stamphunt.model.verdict import Verdict
+
+NOT_RUNNING_REASON = "the run stopped before its verdict; continue it with `stamphunt run --resume`"
+
+
+def mark_as_stopped(status: Verdict) -> Verdict:
+    status.reasons = [NOT_RUNNING_REASON, *status.reasons]
+    if status.verdict != "fail":
+        status.verdict = "inconclusive"
+    return status
+
+
+def read_status(location: Path) -> Verdict:
+    """`location` is a run's output directory, or a cluster file."""
+    if location.is_file():
+        from stamphunt.cluster.queries import read_cluster_status
+
+        return read_cluster_status(location)
+    is_running = get_running_pid(location) is not None
+    status = read_verdict(location)
+    return status if is_running or (location / VERDICT_FILE).exists() else mark_as_stopped(status)

@@ -1,0 +1,252 @@
+"""Keeps the processes of one machine running, except those that a fault holds down."""
+
+import asyncio
+import logging
+import signal
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+
+import psutil
+
+from stamphunt.cluster.processes import Process
+from stamphunt.cluster.protocol import CpuUsage, Crash
+from stamphunt.cluster.spawner import Event, Exited, Failed, Ready, Signal, Spawner, Start, Started
+from stamphunt.metadata.retry import retry_until_available
+from stamphunt.metadata.store import ABSENT
+from stamphunt.model.content import WRITER_LIMIT
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.roles import Role
+from stamphunt.runtime.context import NodeContext
+
+logger = logging.getLogger(__name__)
+
+_MAX_RESTART_DELAY_SECONDS = 2.0
+_MAX_COORDINATOR_FAILURES = 3
+_SPARE_WRITER_COUNT = 64
+
+
+@dataclass
+class _Child:
+    process: Process
+    spawner: Spawner
+    should_run: bool = False
+    is_retired: bool = False  # never started again
+    is_spawned: bool = False  # from Start until Exited
+    is_killed: bool = False
+    is_ready: bool = False
+    pid: int = 0
+    writer: int = 0
+    failure: Failed | None = None
+    failure_count: int = 0
+    crash_count: int = 0
+    last_error: str = ""
+    changed: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class Supervisor:
+    """Implements `faults.executor.ProcessControl`."""
+
+    def __init__(
+        self, context: NodeContext, processes: Mapping[str, Process], spawners: Sequence[Spawner]
+    ) -> None:
+        self._context = context
+        self._spawners = spawners
+        self._children = {
+            name: _Child(process, spawners[index % len(spawners)])
+            for index, (name, process) in enumerate(processes.items())
+        }
+        self._nodes: dict[tuple[Role, int], list[Process]] = {}
+        for process in processes.values():
+            if process.kind != "metadata":
+                self._nodes.setdefault((process.role, process.node_index), []).append(process)
+        self._spare_writers: dict[int, list[int]] = {}
+        self._writer_lock = asyncio.Lock()
+        self._exited_cpu = CpuUsage()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self.configuration_error = ""
+        # Resolved when the coordinator has finished, or with the error that ends the run.
+        self.finished: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        for spawner in spawners:
+            spawner.start_reading(self._handle_event)
+
+    def get_process_names(self, role: Role, index: int, process: str = "all") -> list[str]:
+        return [
+            item.name
+            for item in self._nodes.get((role, index), [])
+            if process in ("all", item.kind) and item.kind != "scanner"
+        ]
+
+    def get_all_process_names(self, role: Role, index: int) -> list[str]:
+        return [item.name for item in self._nodes.get((role, index), [])]
+
+    def get_pids(self, names: Iterable[str]) -> list[int]:
+        return [pid for name in names if (pid := self._children[name].pid)]
+
+    async def start(self, names: Iterable[str]) -> None:
+        children = [self._children[name] for name in names]
+        for child in children:
+            child.should_run = not child.is_retired
+        for child in children:
+            await self._spawn_child(child)
+        for child in children:
+            while child.should_run and not child.is_ready:
+                await child.changed.wait()
+
+    async def kill(self, names: Iterable[str]) -> None:
+        children = [self._children[name] for name in names]
+        for child in children:
+            child.should_run = child.is_ready = False
+            child.is_killed = child.is_spawned
+            self._signal_child(child, signal.SIGKILL)
+            _notify_waiters(child)
+        for child in children:
+            while child.is_killed:
+                await child.changed.wait()
+
+    def pause(self, names: Iterable[str]) -> None:
+        for name in names:
+            self._signal_child(self._children[name], signal.SIGSTOP)
+
+    def resume(self, names: Iterable[str]) -> None:
+        for name in names:
+            self._signal_child(self._children[name], signal.SIGCONT)
+
+    async def retire(self, names: Sequence[str]) -> None:
+        """Kill the processes for good: the end of a fault does not start them again."""
+        for name in names:
+            self._children[name].is_retired = True
+        await self.kill(names)
+
+    def get_crashes(self) -> dict[str, Crash]:
+        return {
+            name: Crash(child.crash_count, child.last_error, child.should_run > child.is_ready)
+            for name, child in self._children.items()
+            if child.crash_count
+        }
+
+    def select_dead_writers(self, writers: Iterable[int]) -> list[int]:
+        """`writers` come from the journal, so each of them has been started."""
+        alive = {child.writer for child in self._children.values() if child.is_spawned}
+        return [writer for writer in writers if writer not in alive]
+
+    def get_cpu_usage(self) -> CpuUsage:
+        usage = CpuUsage(self._exited_cpu.checker_seconds, self._exited_cpu.target_seconds)
+        for pid in (psutil.Process().pid, *(spawner.pid for spawner in self._spawners)):
+            usage.checker_seconds += _get_cpu_seconds(pid)
+        for child in self._children.values():
+            if child.pid:
+                _add_cpu_seconds(usage, child, _get_cpu_seconds(child.pid))
+        return usage
+
+    def _signal_child(self, child: _Child, number: int) -> None:
+        if child.is_spawned:
+            child.spawner.send_command(Signal(child.process.name, number))
+
+    async def _spawn_child(self, child: _Child, delay_seconds: float = 0.0) -> None:
+        if delay_seconds:
+            await asyncio.sleep(delay_seconds)
+        writer = 0
+        if child.process.kind == "client" and child.should_run and not child.is_spawned:
+            writer = await self._allocate_writer(child.process.node_index)
+        if child.should_run and not child.is_spawned:
+            child.is_spawned, child.writer, child.failure = True, writer, None
+            child.spawner.send_command(Start(child.process.name, writer))
+
+    async def _allocate_writer(self, host_index: int) -> int:
+        """Reserve writer IDs in the metadata store before use, so that none is ever reused."""
+        spec, metadata = self._context.spec, self._context.metadata
+        key = f"writers/{host_index}"
+        count = len(self._nodes["client", host_index]) + _SPARE_WRITER_COUNT
+
+        async def reserve_writers() -> list[int]:
+            entry = await metadata.get(key)
+            first, version = (int(entry.value), entry.version) if entry else (0, ABSENT)
+            if await metadata.compare_and_swap(key, version, b"%d" % (first + count)) is None:
+                return []
+            return [spec.make_writer(host_index, first + offset) for offset in range(count)]
+
+        async with self._writer_lock:
+            while not self._spare_writers.get(host_index):
+                self._spare_writers[host_index] = await retry_until_available(reserve_writers)
+            writer = self._spare_writers[host_index].pop(0)
+        if writer >= WRITER_LIMIT:
+            raise ConfigurationError(f"the run has used all {WRITER_LIMIT} writer IDs")
+        return writer
+
+    def _handle_event(self, event: Event) -> None:
+        if event.name not in self._children:
+            assert isinstance(event, Failed)
+            self._finish_run(RuntimeError(event.error))
+            return
+        child = self._children[event.name]
+        match event:
+            case Started():
+                child.pid = event.pid
+            case Ready():
+                child.is_ready = not child.is_killed
+            case Failed():
+                child.failure = event
+            case Exited():
+                was_killed = child.is_killed
+                child.is_spawned = child.is_ready = child.is_killed = False
+                child.pid = 0
+                _add_cpu_seconds(self._exited_cpu, child, event.cpu_seconds)
+                self._restart_child(child, None if was_killed else event.exit_code)
+        _notify_waiters(child)
+
+    def _restart_child(self, child: _Child, crash_exit_code: int | None) -> None:
+        is_coordinator = child.process.kind == "coordinator"
+        if is_coordinator and crash_exit_code == 0:
+            child.should_run = False
+            self._finish_run(None)
+            return
+        delay = 0.0
+        if crash_exit_code is not None:
+            self._record_crash(child, crash_exit_code)
+            delay = min(0.1 * child.crash_count, _MAX_RESTART_DELAY_SECONDS)
+        if child.failure and child.failure.is_configuration_error:
+            if is_coordinator or child.process.kind == "metadata":
+                self._finish_run(ConfigurationError(child.failure.error))
+            self.configuration_error = self.configuration_error or child.failure.error
+        if is_coordinator and child.failure_count >= _MAX_COORDINATOR_FAILURES:
+            log_path = self._context.safe_directory / "logs" / f"{child.process.node_name}.log"
+            self._finish_run(
+                RuntimeError(f"the coordinator failed: {child.last_error}; {log_path}")
+            )
+        task = asyncio.create_task(self._spawn_child(child, delay))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    def _record_crash(self, child: _Child, exit_code: int) -> None:
+        child.crash_count += 1
+        child.failure_count += exit_code != -signal.SIGKILL
+        child.last_error = child.failure.error if child.failure else f"exit code {exit_code}"
+        logger.warning("%s crashed: %s", child.process.name, child.last_error)
+
+    def _finish_run(self, error: Exception | None) -> None:
+        if self.finished.done():
+            return
+        if error is None:
+            self.finished.set_result(None)
+        else:
+            self.finished.set_exception(error)
+
+
+def _notify_waiters(child: _Child) -> None:
+    child.changed.set()
+    child.changed.clear()
+
+
+def _add_cpu_seconds(usage: CpuUsage, child: _Child, seconds: float) -> None:
+    if child.process.is_service:
+        usage.target_seconds += seconds
+    else:
+        usage.checker_seconds += seconds
+
+
+def _get_cpu_seconds(pid: int) -> float:
+    try:
+        times = psutil.Process(pid).cpu_times()
+    except psutil.NoSuchProcess:
+        return 0.0
+    return times.user + times.system

@@ -1,0 +1,27 @@
+"""Load the compiled kernels before any process is forked, so that all processes share them."""
+
+import importlib
+import multiprocessing
+import sys
+
+from stamphunt.stamp import kernels
+
+_MODULES = [f"stamphunt.{package}.warmup" for package in ("history", "workload", "audit")]
+
+
+def load_all_kernels() -> None:
+    kernels.load_kernels()
+    if kernels.fill_range.stats.cache_misses:
+        print("Compiling kernels for this processor; later runs reuse them.", file=sys.stderr)
+        with multiprocessing.get_context("fork").Pool(len(_MODULES)) as pool:
+            pool.map(_load_module_kernels, _MODULES)
+    for name in _MODULES:
+        _load_module_kernels(name)
+
+
+def _load_module_kernels(name: str) -> None:
+    importlib.import_module(name).load_kernels()
+
+
+if __name__ == "__main__":
+    load_all_kernels()

@@ -1,0 +1,130 @@
+"""Whole runs through the installed command, as a user starts them."""
+
+import json
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import psutil
+
+from benchmarks.support.scenarios import format_scenario, merge_settings
+
+COMMAND = [sys.executable, "-m", "stamphunt"]
+
+SMALL_SCENARIO = {
+    "duration": "8s",
+    "disk_faults": "emulated",
+    "target": {"server_count": 5},
+    "checker": {"checkpoint_interval": "2s"},
+    "contract": {"heal_window": "8s"},
+    "workload": {
+        "client_count": 4,
+        "file_count": 8,
+        "file_size": "4MiB",
+        "block_writes_per_second": 600,
+    },
+}
+
+
+def run_command(*arguments):
+    return subprocess.run([*COMMAND, *map(str, arguments)], capture_output=True, text=True)
+
+
+def wait_until(predicate, timeout_seconds=180):
+    deadline = time.monotonic() + timeout_seconds
+    while not (value := predicate()):
+        assert time.monotonic() < deadline, f"{predicate} was false for {timeout_seconds} s"
+        time.sleep(0.05)
+    return value
+
+
+def read_json_lines(path):
+    return [json.loads(line) for line in Path(path).read_text().splitlines()]
+
+
+class Run:
+    """One output directory. As a context manager, it stops a run that a failed test left."""
+
+    def __init__(self, parent_directory, command_prefix=(), environment=None):
+        self.directory = parent_directory / "run"
+        self.log_path = parent_directory / "run.log"
+        self._command = [*command_prefix, *COMMAND, "run", "--output-directory", self.directory]
+        self._environment = environment
+        self.process = None
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        if self.process and self.process.poll() is None:
+            self.process.terminate()
+            self.process.wait()
+
+    def start(self, *arguments):
+        with self.log_path.open("ab") as log:
+            command = list(map(str, [*self._command, *arguments]))
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, env=self._environment)
+        return self
+
+    def start_scenario(self, settings, *arguments):
+        """Start SMALL_SCENARIO, overridden by `settings`."""
+        path = self.directory.with_suffix(".toml")
+        path.write_text(format_scenario(merge_settings(SMALL_SCENARIO, settings)))
+        return self.start(path, *arguments)
+
+    def read_status(self):
+        assert self.process.poll() is None, self.log_path.read_text()
+        path = self.directory / "status.json"
+        return json.loads(path.read_text()) if path.exists() else {"phase": None, "faults": []}
+
+    def wait_for_status(self, predicate):
+        return wait_until(lambda: status if predicate(status := self.read_status()) else None)
+
+    def wait_for_phase(self, *phases):
+        return self.wait_for_status(lambda status: status["phase"] in phases)
+
+    def list_processes(self):
+        return psutil.Process(self.process.pid).children(recursive=True)
+
+    def find_process(self, name):
+        return find_process(self.process.pid, name)
+
+    def wait_for_verdict(self, expected_verdict):
+        exit_code = self.process.wait()
+        path = self.directory / "verdict.json"
+        assert path.exists(), self.log_path.read_text()
+        verdict = json.loads(path.read_text())
+        assert verdict["verdict"] == expected_verdict, (verdict["reasons"], verdict["warnings"])
+        assert exit_code == {"pass": 0, "fail": 1}.get(expected_verdict, 3)
+        return verdict
+
+    def read_findings(self):
+        return read_json_lines(self.directory / "findings.jsonl")
+
+    def read_injections(self):
+        return read_json_lines(self.directory / "injections.jsonl")
+
+    def assert_findings_are_injected(self):
+        findings = self.read_findings()
+        injected = {(item["file"], item["block"]) for item in self.read_injections()}
+        assert findings
+        assert [item for item in findings if (item["file"], item["block"]) not in injected] == []
+        return findings
+
+
+def find_process(ancestor_pid, name):
+    def find_by_name():
+        for process in psutil.Process(ancestor_pid).children(recursive=True):
+            if is_alive(process) and process.name() == name:
+                return process
+        return None
+
+    return wait_until(find_by_name)
+
+
+def is_alive(process):
+    try:
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
