@@ -1,7 +1,6 @@
 """The coordinator's entry point to the audit."""
 
 from collections.abc import Awaitable, Callable
-from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
@@ -12,13 +11,11 @@ from stamphunt.audit.judges import Judges
 from stamphunt.audit.replica_sets import Topology
 from stamphunt.audit.reporter import Reporter
 from stamphunt.audit.rounds import Rounds
+from stamphunt.history.client import HistoryClient
+from stamphunt.history.collector import FindingCollector
 from stamphunt.model.placement import Placement
 from stamphunt.model.timeline import FaultEvent, FaultView
 from stamphunt.runtime.context import NodeContext
-
-if TYPE_CHECKING:
-    from stamphunt.history.client import HistoryClient
-    from stamphunt.history.collector import FindingCollector
 
 
 class AuditProgress(Struct, kw_only=True):
@@ -42,8 +39,8 @@ class Auditor:
     def __init__(
         self,
         context: NodeContext,
-        history: "HistoryClient",
-        collector: "FindingCollector",
+        history: HistoryClient,
+        collector: FindingCollector,
         investigator: Investigator,
         faults: FaultView,
         get_placement: Callable[[], Awaitable[Placement]],

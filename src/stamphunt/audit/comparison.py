@@ -137,9 +137,7 @@ class Comparator:
     ) -> Observation | None:
         """Read undecided blocks again, and return those that are still undecided."""
         start_seconds = self.faults.get_time()
-        is_second_window = (
-            start_seconds >= first.fence.seconds + self.context.spec.contract.heal_window
-        )
+        is_second_window = start_seconds >= first.seconds + self.context.spec.contract.heal_window
         assert is_second_window or group.is_read_back
         second, replies = await self._read_again(replica_set, group, first, first.fence)
         is_reported = await self._decide(
@@ -211,7 +209,7 @@ class Comparator:
     ) -> Observation:
         history = await self.judges.get_history(addresses, generation, fence, group.traffic)
         contents = np.stack([reply.contents for reply in replies])
-        return Observation(contents, history, fence, group.is_read_back)
+        return Observation(contents, history, fence, self.faults.get_time(), group.is_read_back)
 
     async def _read_again(
         self,
@@ -235,7 +233,7 @@ class Comparator:
     ) -> BoolArray:
         """Report what the observations prove, and mark the blocks that need no further look."""
         is_wrong = select_wrong(first, second, is_second_window)
-        has_wrong: BoolArray = is_wrong.any(axis=0)
+        has_wrong: BoolArray = np.logical_or.reduce(is_wrong)
         if not has_wrong.any():
             return has_wrong
         servers, wrong = replica_set.servers, second.select_blocks(has_wrong)
@@ -246,5 +244,4 @@ class Comparator:
             await self.reporter.report_replicas(servers, wrong, is_wrong[:, has_wrong], replicas)
         else:
             raise DisturbedError("a fault or a placement change overlapped the comparison")
-        result: BoolArray = has_wrong & ~(second.select_illegal() & ~is_wrong).any(axis=0)
-        return result
+        return has_wrong & (~second.select_illegal() | is_wrong).all(axis=0)

@@ -3,15 +3,21 @@
 from collections.abc import Sequence
 from typing import Literal
 
+from stamphunt.history.evidence import describe_stamp
 from stamphunt.model.content import (
     MISSING,
-    PREFILL_WRITER,
     UNREADABLE,
-    ZEROS,
     make_stamp,
     split_stamp,
 )
-from stamphunt.model.findings import Finding, FindingKind, Operation, ReplicaEvidence, Stamp
+from stamphunt.model.findings import (
+    WRONG_REPLICA_STATES,
+    Finding,
+    FindingKind,
+    Operation,
+    ReplicaEvidence,
+    Stamp,
+)
 from stamphunt.model.layout import Layout
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.stamp.blocks import describe_sectors, generate_block
@@ -19,7 +25,6 @@ from stamphunt.stamp.blocks import describe_sectors, generate_block
 ReplicaState = Literal["correct", "wrong", "overwritten", "unreachable"]
 
 MAX_FAULTS = 8
-WRONG_STATES = ("wrong", "missing", "unreadable")
 # Valid content that is illegal has one of the first kinds, unless its write explains it better.
 STALE_KINDS = (FindingKind.LOST_WRITE, FindingKind.STALE_READ, FindingKind.REPLICA_MISMATCH)
 WRITE_KINDS = (FindingKind.REFUSED_WRITE_APPLIED, FindingKind.LATE_WRITE)
@@ -63,7 +68,9 @@ def refine_kind(finding: Finding) -> FindingKind:
     if write is None or write.outcome != "unknown" or write.fence is None:
         return finding.kind
     # The write may also have landed in time: on a server that then failed, or before a read.
-    wrong = {replica.server for replica in finding.replicas if replica.state in WRONG_STATES}
+    wrong = {
+        replica.server for replica in finding.replicas if replica.state in WRONG_REPLICA_STATES
+    }
     has_stayed = finding.kind != FindingKind.LOST_WRITE and (
         not wrong or any(event.node in wrong for event in finding.faults)
     )
@@ -82,7 +89,9 @@ def select_faults(events: Sequence[FaultEvent], servers: list[int]) -> list[Faul
 
 def summarize_finding(finding: Finding) -> str:
     """Return one sentence for a finding of the audit."""
-    wrong = [replica.server for replica in finding.replicas if replica.state in WRONG_STATES]
+    wrong = [
+        replica.server for replica in finding.replicas if replica.state in WRONG_REPLICA_STATES
+    ]
     if finding.source == "read_back":
         subject = "The read-back through the client interface returned"
     else:
@@ -91,9 +100,9 @@ def summarize_finding(finding: Finding) -> str:
         )
     stamps = [make_stamp(stamp.writer, stamp.sequence) for stamp in finding.expected_stamps]
     if finding.content in stamps:
-        found = _name_stamp(finding.content)
+        found = describe_stamp(finding.content)
         return f"{subject} {found}, which the history allows, but the replicas do not agree."
-    allowed = " or ".join(map(_name_stamp, stamps[:_MAX_NAMED_STAMPS]))
+    allowed = " or ".join(map(describe_stamp, stamps[:_MAX_NAMED_STAMPS]))
     more = " or another unknown write" if len(stamps) > _MAX_NAMED_STAMPS else ""
     return f"{subject} {_name_content(finding)}, but the history requires {allowed}{more}."
 
@@ -115,17 +124,10 @@ def _name_content(finding: Finding) -> str:
         case FindingKind.FOREIGN_BLOCK:
             return f"data of another run ({origins['foreign'].run_id})"
         case FindingKind.REFUSED_WRITE_APPLIED:
-            return f"{_name_stamp(finding.content)}, which was refused for a full disk"
+            return f"{describe_stamp(finding.content)}, which was refused for a full disk"
         case FindingKind.LATE_WRITE:
-            return f"{_name_stamp(finding.content)}, which landed after its write fence"
-    return _name_stamp(finding.content)
-
-
-def _name_stamp(stamp: int) -> str:
-    writer, sequence = split_stamp(stamp)
-    if stamp == ZEROS:
-        return "zeros"
-    return "the prefill" if writer == PREFILL_WRITER else f"write {writer}:{sequence}"
+            return f"{describe_stamp(finding.content)}, which landed after its write fence"
+    return describe_stamp(finding.content)
 
 
 def _find_write(operations: list[Operation], stamp: int) -> Operation | None:

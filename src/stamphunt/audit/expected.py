@@ -6,7 +6,6 @@ generation at some position was also unchanged at every earlier one.
 
 import asyncio
 from collections.abc import AsyncIterator
-from typing import TYPE_CHECKING
 
 import numpy as np
 
@@ -23,16 +22,14 @@ from stamphunt.audit.scope import ADDRESS_LIMIT, NO_ADDRESSES, Scope
 from stamphunt.audit.slots import serve_trees
 from stamphunt.audit.tree import HashTree, get_baseline
 from stamphunt.history.judge_types import WRITE_OPEN, BlockStates
+from stamphunt.history.service import JudgeService
 from stamphunt.model.arrays import BoolArray
 from stamphunt.runtime.context import NodeContext
-
-if TYPE_CHECKING:
-    from stamphunt.history.service import JudgeService
 
 _STEP_SIZE = 1 << 14
 
 
-def serve_expected_trees(context: NodeContext, service: "JudgeService") -> None:
+def serve_expected_trees(context: NodeContext, service: JudgeService) -> None:
     _ExpectedTreeService(context, service)
 
 
@@ -43,7 +40,7 @@ def select_quiet(states: BlockStates, generation: int) -> BoolArray:
 
 
 class _ExpectedTreeService:
-    def __init__(self, context: NodeContext, service: "JudgeService") -> None:
+    def __init__(self, context: NodeContext, service: JudgeService) -> None:
         self._layout = context.spec.layout
         self._service = service
         network = context.network

@@ -142,7 +142,7 @@ class FinalAudit:
                 self.sweeps.append(Sweep(comparator, item, scope, self._hosts, extend))
 
     def _update_sweeps(self, group: asyncio.TaskGroup, generation: Generation) -> bool:
-        """Start the sweeps that are due, restart disturbed ones, and return whether all are done."""
+        """Start due sweeps, restart disturbed ones, and return whether all are complete."""
         if self._sets is not self._topology.sets:
             self._create_sweeps()
         sets, now = self._topology.sets, self._faults.get_time()

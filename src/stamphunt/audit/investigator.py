@@ -5,7 +5,6 @@ import contextlib
 import logging
 import math
 from collections.abc import Awaitable, Callable
-from typing import TYPE_CHECKING
 
 import numpy as np
 
@@ -21,6 +20,7 @@ from stamphunt.audit.observation import Generation
 from stamphunt.audit.protocol import Contents
 from stamphunt.audit.scope import ALL_UNITS
 from stamphunt.audit.sources import Source, SourceError, SourceGroup
+from stamphunt.history.client import HistoryClient
 from stamphunt.history.evidence import build_finding
 from stamphunt.history.judge_types import Violation
 from stamphunt.model.arrays import Int64Array
@@ -28,9 +28,6 @@ from stamphunt.model.findings import Finding, FindingKind, Operation
 from stamphunt.model.placement import Placement
 from stamphunt.model.timeline import FaultView, get_heal_deadline
 from stamphunt.runtime.context import NodeContext
-
-if TYPE_CHECKING:
-    from stamphunt.history.client import HistoryClient
 
 logger = logging.getLogger(__name__)
 
@@ -43,7 +40,7 @@ class Investigator:
     def __init__(
         self,
         context: NodeContext,
-        history: "HistoryClient",
+        history: HistoryClient,
         faults: FaultView,
         get_placement: Callable[[], Awaitable[Placement]],
     ) -> None:
@@ -160,7 +157,8 @@ class Investigator:
                     history = await self._judges.get_history(addresses, before, fence)
                     is_quiet = bool(history.is_quiet[0] and not history.is_lost[0])
                     if is_quiet:
-                        known = dict.fromkeys(history.states.get_stamps(0), "correct") | known
+                        for stamp in history.states.get_stamps(0):
+                            known.setdefault(stamp, "correct")
         return [known.get(content, "wrong" if is_quiet else "overwritten") for content in contents]
 
 

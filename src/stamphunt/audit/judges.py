@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Iterable
-from typing import TYPE_CHECKING, TypeVar
+from typing import TypeVar
 
 import numpy as np
 
@@ -11,15 +11,13 @@ from stamphunt.audit.expected import select_quiet
 from stamphunt.audit.observation import BlockHistory, Generation
 from stamphunt.audit.protocol import StatesRequest, WrittenBlocks, WrittenRequest
 from stamphunt.audit.scope import Scope, merge_addresses
+from stamphunt.history.client import HistoryClient
 from stamphunt.history.judge_types import concatenate_states
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.layout import Layout
 from stamphunt.model.timeline import FaultView
 from stamphunt.transport.codec import ENCODER
 from stamphunt.transport.method import Method, Request, Response
-
-if TYPE_CHECKING:
-    from stamphunt.history.client import HistoryClient
 
 Result = TypeVar("Result")
 
@@ -47,7 +45,7 @@ class TrafficCounter:
 
 
 class Judges:
-    def __init__(self, layout: Layout, history: "HistoryClient", faults: FaultView) -> None:
+    def __init__(self, layout: Layout, history: HistoryClient, faults: FaultView) -> None:
         self._layout = layout
         self._history = history
         self._faults = faults

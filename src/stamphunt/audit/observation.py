@@ -44,6 +44,7 @@ class Observation:
     contents: Int64Array
     history: BlockHistory
     fence: Generation
+    seconds: float  # run seconds, read after `history`, which may be newer than the fence
     is_read_back: bool = False
 
     @property
@@ -74,9 +75,9 @@ class Observation:
 def select_wrong(first: Observation, second: Observation, is_second_window: bool) -> BoolArray:
     """Mark the contents that two observations of the same blocks prove wrong.
 
-    `is_second_window` says that `second` began a heal window after `first.fence`. A stamp that
-    `first` found was issued before that fence. If it was illegal there, it was already overwritten
-    then, so finding it a heal window later is wrong even while the block is being written.
+    `is_second_window` says that `second` began a heal window after `first.seconds`. A stamp that
+    `first` found was issued before its fence. If it was illegal after it, it was already
+    overwritten, so finding it a heal window later is wrong even while the block is being written.
     """
     is_same = first.contents == second.contents
     is_illegal = second.select_illegal()

@@ -2,7 +2,6 @@
 
 import asyncio
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
 
 import numpy as np
 
@@ -19,6 +18,7 @@ from stamphunt.audit.evidence import (
 from stamphunt.audit.investigator import Investigator, locate_fault
 from stamphunt.audit.observation import Observation
 from stamphunt.audit.protocol import Contents
+from stamphunt.history.collector import FindingCollector
 from stamphunt.history.judge_types import DEFECT_KINDS
 from stamphunt.history.ledger import BriefFindings
 from stamphunt.model.arrays import BoolArray, Int64Array
@@ -28,9 +28,6 @@ from stamphunt.model.layout import split_address
 from stamphunt.model.run import RunSpec
 from stamphunt.model.timeline import FaultView
 from stamphunt.stamp.blocks import describe_sectors, find_first_wrong_byte
-
-if TYPE_CHECKING:
-    from stamphunt.history.collector import FindingCollector
 
 _KINDS = list(FindingKind)
 _DEFECT_CODES = np.array([0, *(_KINDS.index(DEFECT_KINDS[defect]) for defect in Defect), 0])
@@ -58,7 +55,7 @@ class Reporter:
     def __init__(
         self,
         spec: RunSpec,
-        collector: "FindingCollector",
+        collector: FindingCollector,
         investigator: Investigator,
         faults: FaultView,
     ) -> None:

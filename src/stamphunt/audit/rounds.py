@@ -271,7 +271,7 @@ class Rounds:
     async def _recheck_blocks(self, lane: _Lane) -> None:
         """Blocks that stay undecided were written again, so a later round has them."""
         mature_seconds = self._faults.get_time() - self._heal_window
-        while lane.undecided and lane.undecided[0].fence.seconds <= mature_seconds:
+        while lane.undecided and lane.undecided[0].seconds <= mature_seconds:
             group = self._comparator.create_group(lane.replica_set)
             await self._comparator.recheck(lane.replica_set, group, lane.undecided[0])
             lane.undecided.popleft()

@@ -21,14 +21,16 @@ _EXTENTS_PER_STEP = 4096
 def expand_ranges(starts: Int64Array, counts: Int64Array) -> Int64Array:
     """Concatenate `arange(starts[i], starts[i] + counts[i])` for all `i`."""
     offsets = np.cumsum(counts) - counts
-    return np.repeat(starts - offsets, counts) + np.arange(int(counts.sum()))
+    values: Int64Array = np.repeat(starts - offsets, counts) + np.arange(int(counts.sum()))
+    return values
 
 
 def merge_addresses(parts: list[Int64Array]) -> Int64Array:
     """Return the sorted union of `parts`."""
     # For sorted parts this is many times faster than np.unique, which hashes.
     addresses = np.sort(np.concatenate([NO_ADDRESSES, *parts]), kind="stable")
-    return addresses[np.diff(addresses, prepend=-1) != 0]
+    is_first: BoolArray = np.diff(addresses, prepend=-1) != 0
+    return addresses[is_first]
 
 
 class Extents(Struct, array_like=True, eq=False):

@@ -57,7 +57,7 @@ class HostPool:
 
 
 class Sweep:
-    """With `hosts` it reads back the blocks with data. Otherwise it compares all on the replicas."""
+    """With `hosts` it reads back the blocks with data. Otherwise it compares the replicas."""
 
     def __init__(
         self,
@@ -160,7 +160,7 @@ class Sweep:
         if self.is_read_back and (observation.contents == UNREADABLE).any():
             self.problem, delay = "the store answers their reads with errors", _RETRY_SECONDS
         is_new_work = attempt < _MAX_ATTEMPTS
-        due_seconds = observation.fence.seconds + delay
+        due_seconds = observation.seconds + delay
         if is_new_work:
             self._extend_deadline(due_seconds)
         while (remaining_seconds := due_seconds - self._faults.get_time()) > 0:

@@ -1,0 +1,67 @@
+"""The evidence that is added to a wrong read."""
+
+import pytest
+
+from stamphunt.model.records import RecordKind
+from tests.support.audit import start_cluster
+
+
+@pytest.mark.parametrize(
+    ("servers", "kind", "location", "states"),
+    [
+        ([0, 1, 2], "stale_read", "read_path", ["correct", "correct", "correct"]),
+        ([0, 2], "stale_read", "stored_bytes", ["correct", "wrong", "correct"]),
+        ([], "lost_write", "stored_bytes", ["wrong", "wrong", "wrong"]),
+    ],
+)
+async def test_replicas_separate_stale_read_from_lost_write(
+    tmp_path, servers, kind, location, states
+):
+    async with start_cluster(tmp_path) as cluster:
+        old = await cluster.write(7)
+        await cluster.write(7, servers=servers)
+        await cluster.record_read(7, old)
+    (finding,) = cluster.ledger.findings
+    assert (finding.kind, finding.fault_location, finding.source) == (kind, location, "read")
+    assert [replica.state for replica in finding.replicas] == states
+    assert [operation.type for operation in finding.operations] == ["write", "write", "read"]
+
+
+async def test_finding_stands_without_replicas(tmp_path):
+    async with start_cluster(tmp_path) as cluster:
+        old = await cluster.write(7)
+        await cluster.write(7)
+        for server in range(3):
+            cluster.stop_process(f"scanner-{server}")
+        await cluster.record_read(7, old)
+    (finding,) = cluster.ledger.findings
+    assert (finding.kind, finding.fault_location) == ("lost_write", "unknown")
+    assert [replica.state for replica in finding.replicas] == ["unreachable"] * 3
+
+
+async def test_content_of_a_later_write_is_not_called_wrong(tmp_path):
+    async with start_cluster(tmp_path) as cluster:
+        old = await cluster.write(7)
+        await cluster.write(7)
+        later, get_placement = [], cluster.store.get_placement
+
+        async def overwrite_block():
+            later.append(await cluster.write(7))
+            return await get_placement()
+
+        cluster.investigator._get_placement = overwrite_block
+        await cluster.record_read(7, old)
+    (finding,) = cluster.ledger.findings
+    assert (len(later), finding.kind, finding.fault_location) == (1, "lost_write", "unknown")
+    assert [replica.state for replica in finding.replicas] == ["overwritten"] * 3
+
+
+async def test_read_of_a_write_that_landed_after_its_fence(tmp_path):
+    async with start_cluster(tmp_path) as cluster:
+        hung = await cluster.write(7, servers=[], outcome=RecordKind.WRITE_UNKNOWN)
+        await cluster.append_record(RecordKind.WRITE_FENCED, 7, hung)
+        await cluster.write(7)
+        cluster.store.apply_write(7, hung)
+        await cluster.record_read(7, hung)
+        await cluster.run_final()
+    assert cluster.list_findings() == [("late_write", 7, [0, 1, 2])]

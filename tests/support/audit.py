@@ -1,0 +1,346 @@
+"""A real journal, judges, scanners and auditor around replica directories that a test controls."""
+
+import asyncio
+import errno
+import itertools
+import os
+import time
+from collections import Counter
+from contextlib import asynccontextmanager
+
+import numpy as np
+from msgspec import structs
+
+from stamphunt.audit.auditor import Auditor
+from stamphunt.audit.expected import serve_expected_trees
+from stamphunt.audit.investigator import Investigator
+from stamphunt.audit.readback import serve_readback
+from stamphunt.audit.scanner import serve_scanner
+from stamphunt.audit.warmup import load_kernels
+from stamphunt.history import warmup
+from stamphunt.history.client import HistoryClient
+from stamphunt.history.collector import FindingCollector
+from stamphunt.history.service import JudgeService
+from stamphunt.journal.client import JournalClient
+from stamphunt.journal.node import run_journal
+from stamphunt.model.content import FIRST_CLIENT_WRITER, PREFILL_STAMP, make_stamp
+from stamphunt.model.layout import make_address, split_address
+from stamphunt.model.placement import Placement
+from stamphunt.model.records import RECORD_DTYPE, RecordKind, make_control_record
+from stamphunt.model.scenario import (
+    AuditSettings,
+    CheckerSettings,
+    Contract,
+    Scenario,
+    WorkloadSettings,
+)
+from stamphunt.model.timeline import FaultEvent
+from stamphunt.stamp.kernels import fill_range
+from stamphunt.targets.directory import DirectoryReplicaReader
+from stamphunt.targets.protocol import BlockStatus
+from tests.support.nodes import create_context, create_spec, start_metadata_store
+
+REGION_BLOCKS = 64
+_PREFILL_STEP_BLOCKS = 4096
+
+
+class ManualTimeline:
+    """A fault view whose clock a test can advance. Crashes appear only after `refresh`."""
+
+    def __init__(self, heal_window):
+        self._heal_window = heal_window
+        self._origin = time.monotonic()
+        self.events = []
+        self.unreported_servers = []
+
+    def get_time(self):
+        return time.monotonic() - self._origin
+
+    def advance(self, seconds):
+        self._origin -= seconds
+
+    def get_events(self):
+        return self.events
+
+    async def refresh(self):
+        while self.unreported_servers:
+            self.begin_fault(self.unreported_servers.pop())
+
+    def begin_fault(self, server):
+        self.events.append(
+            FaultEvent(
+                id=str(len(self.events)),
+                action="kill",
+                role="server",
+                index=server,
+                node=f"server-{server}",
+                begin_seconds=self.get_time(),
+                heal_window_seconds=self._heal_window,
+            )
+        )
+
+    def end_faults(self):
+        self.events = [
+            structs.replace(event, end_seconds=event.end_seconds or self.get_time())
+            for event in self.events
+        ]
+
+
+class _ReplicaFile:
+    def __init__(self, store, server, file_index, file):
+        self._store, self._server, self._file_index, self._file = store, server, file_index, file
+        self.get_size, self.find_data, self.close = file.get_size, file.find_data, file.close
+
+    def read_into(self, offset, buffer):
+        size = self._store.layout.block_size
+        start = make_address(self._file_index, offset // size)
+        for server, address in self._store.unreadable_blocks:
+            if server == self._server and start <= address < start + len(buffer) // size:
+                raise OSError(errno.EIO, os.strerror(errno.EIO))
+        self._store.before_replica_read(self._server)
+        return self._file.read_into(offset, buffer)
+
+
+class _ReplicaReader:
+    def __init__(self, store, server):
+        self._store, self._server = store, server
+        self._reader = DirectoryReplicaReader(store.directory / f"replica-{server}")
+
+    def open_file(self, path):
+        file_index = int(path.rpartition("/f")[2])
+        return _ReplicaFile(self._store, self._server, file_index, self._reader.open_file(path))
+
+
+class _Session:
+    """Serves each request from the last replica of its first block."""
+
+    max_outstanding_requests = 32
+
+    def __init__(self, store, host):
+        self._store, self._host = store, host
+
+    def submit(self, batch, on_complete):
+        store, size = self._store, self._store.layout.block_size
+        for index, address in enumerate(batch.addresses.tolist()):
+            start, end = batch.offsets[index : index + 2].tolist()
+            store.read_back_counts[self._host] += end - start
+            if data := store.serve_read(address, end - start):
+                batch.buffer[start * size : end * size] = np.frombuffer(data, np.uint8)
+                batch.statuses[start:end] = BlockStatus.OK
+        on_complete(np.arange(len(batch.addresses)))
+
+    def close(self):
+        pass
+
+
+class DirectoryStore:
+    """The part of an adapter that the audit uses."""
+
+    def __init__(self, directory, layout, placement):
+        self.directory, self.layout = directory, layout
+        self.placement = self.visible_placement = placement
+        self.unreadable_blocks = []  # (server, address)
+        self.before_replica_read = lambda server: None
+        self.read_back_counts = Counter()
+        for server in set(itertools.chain(*placement.replica_sets)):
+            for file_index in range(layout.file_count):
+                path = self.get_path(server, file_index)
+                path.parent.mkdir(parents=True, exist_ok=True)
+                path.touch()
+                os.truncate(path, layout.file_size)
+
+    def get_path(self, server, file_index):
+        return self.directory / f"replica-{server}" / self.layout.get_path(file_index)
+
+    def open_replica(self, server):
+        return _ReplicaReader(self, server)
+
+    async def open_session(self, client_index, session_id):
+        return _Session(self, client_index)
+
+    async def get_placement(self):
+        return self.visible_placement
+
+    def serve_read(self, address, count):
+        return self.read_bytes(self.placement.get_servers(address)[-1], address, count)
+
+    def read_bytes(self, server, address, count=1):
+        file_index, block = split_address(address)
+        with self.get_path(server, file_index).open("rb") as stream:
+            size = self.layout.block_size
+            return os.pread(stream.fileno(), count * size, block * size)
+
+    def write_bytes(self, server, address, data, offset=0):
+        file_index, block = split_address(address)
+        with self.get_path(server, file_index).open("r+b") as stream:
+            os.pwrite(stream.fileno(), data, block * self.layout.block_size + offset)
+
+    def apply_write(self, address, stamp, count=1, servers=None):
+        """The range must be within one placement unit."""
+        buffer = np.empty(count * self.layout.block_size, np.uint8)
+        fill_range(buffer, self.layout.block_size, self.layout.run_id, address, stamp)
+        for server in self.placement.get_servers(address) if servers is None else servers:
+            self.write_bytes(server, address, buffer.data)
+
+
+class AuditCluster:
+    def __init__(self, directory, spec, placement):
+        self.directory, self.spec, self.layout = directory, spec, spec.layout
+        self.store = DirectoryStore(directory, spec.layout, placement)
+        self.faults = ManualTimeline(spec.contract.heal_window)
+        self._processes = {}
+        self._sequences = itertools.count(1)
+        self._numbers = Counter()
+        self._metadata = start_metadata_store(spec, directory)
+        for name in spec.endpoints:
+            if name.partition("-")[0] in ("journal", "judge", "scanner", "bulk"):
+                self.start_process(name)
+        self.context = context = create_context(spec, "coordinator-0", directory)
+        self.journal = JournalClient(context)
+        self.history = HistoryClient(context, self.journal)
+        arguments = self.faults, self.store.get_placement
+        self.investigator = investigator = Investigator(context, self.history, *arguments)
+        self.collector = FindingCollector(
+            context, self.history, self.journal, investigator.investigate
+        )
+        self.ledger = self.collector.ledger
+        self.auditor = Auditor(context, self.history, self.collector, investigator, *arguments)
+        self._tasks = [asyncio.create_task(self.collector.run())]
+
+    def start_process(self, name):
+        context = create_context(self.spec, name, self.directory)
+        role = name.partition("-")[0]
+
+        async def run_process():
+            asyncio.get_running_loop().call_soon(context.network.listen, name)
+            if role == "journal":
+                await run_journal(context)
+            elif role == "judge":
+                service = JudgeService(context)
+                serve_expected_trees(context, service)
+                await service.run()
+            else:
+                (serve_scanner if role == "scanner" else serve_readback)(context, self.store)
+
+        self._processes[name] = context, asyncio.create_task(run_process())
+
+    def stop_process(self, name):
+        context, task = self._processes.pop(name)
+        task.cancel()
+        context.network.close()
+
+    def start_task(self, coroutine):
+        self._tasks.append(asyncio.create_task(coroutine))
+        return self._tasks[-1]
+
+    async def close(self):
+        for task in self._tasks:
+            task.cancel()
+        results = await asyncio.gather(*self._tasks, return_exceptions=True)
+        self.journal.close()
+        self.context.network.close()
+        for name in list(self._processes):
+            self.stop_process(name)
+        self._metadata.close()
+        for result in results:
+            if isinstance(result, Exception):
+                raise result
+
+    async def prefill(self):
+        layout, unit_blocks = self.layout, self.store.placement.unit_blocks
+        step = min(unit_blocks, _PREFILL_STEP_BLOCKS)
+        for file_index in range(layout.file_count if layout.prefill_blocks else 0):
+            start = make_address(file_index, 0)
+            end = start + layout.prefill_blocks
+            for address in range(start, end, step):
+                self.store.apply_write(address, PREFILL_STAMP, min(step, end - address))
+            for kind in RecordKind.PREFILL_INTENT, RecordKind.PREFILL_ACKNOWLEDGED:
+                await self.history.append_control(make_control_record(kind, start, end))
+
+    def create_stamp(self):
+        return make_stamp(FIRST_CLIENT_WRITER, next(self._sequences))
+
+    def append_record(self, kind, address, operation, count=1, content=0):
+        shard = self.layout.get_shard(address)
+        self._numbers[shard] += 1
+        record = address, content, operation, self._numbers[shard], count, kind, 0
+        return self.journal.append(shard, np.array([record], RECORD_DTYPE))
+
+    async def write(self, address, count=1, servers=None, outcome=RecordKind.WRITE_ACKNOWLEDGED):
+        """Journal a write, and apply it on `servers`, by default on all of its replicas."""
+        stamp = self.create_stamp()
+        await self.append_record(RecordKind.WRITE_INTENT, address, stamp, count)
+        self.store.apply_write(address, stamp, count, servers)
+        if outcome:
+            await self.append_record(outcome, address, stamp, count)
+        return stamp
+
+    async def record_read(self, address, content):
+        """Journal a read, and return once its findings are in the ledger."""
+        operation = self.create_stamp()
+        await self.append_record(RecordKind.READ_BEGIN, address, operation)
+        await self.append_record(RecordKind.READ_RESULT, address, operation, 1, content)
+        await self.collector.wait_until_caught_up(await self.history.wait_for_judges())
+
+    async def run_final(self):
+        await self.auditor.run_final()
+        return self.auditor.get_progress()
+
+    def list_findings(self):
+        """Return (kind, address, wrong servers) of each detailed finding, by address."""
+        return [
+            (
+                finding.kind,
+                finding.address,
+                [int(item.server[7:]) for item in finding.replicas if item.state != "correct"],
+            )
+            for finding in sorted(self.ledger.findings, key=lambda item: item.address)
+        ]
+
+
+@asynccontextmanager
+async def start_cluster(
+    directory,
+    *,
+    replica_sets=((0, 1, 2),),
+    unit_blocks=None,
+    block_size=4096,
+    file_count=2,
+    file_blocks=512,
+    prefill_fraction=0.5,
+    heal_window=0.1,
+    **audit_settings,
+):
+    load_kernels()
+    warmup.load_kernels()
+    server_count = 1 + max(itertools.chain(*replica_sets))
+    scenario = Scenario(
+        block_size=block_size,
+        checker=CheckerSettings(region_size=REGION_BLOCKS * block_size),
+        audit=AuditSettings(**{"interval": 0.1, "final_timeout": 120.0, **audit_settings}),
+        workload=WorkloadSettings(
+            file_count=file_count,
+            file_size=file_blocks * block_size,
+            prefill_fraction=prefill_fraction,
+        ),
+    )
+    counts = {"journal": 3, "judge": 3, "scanner": server_count, "bulk": 2, "coordinator": 1}
+    spec = create_spec(
+        [f"{role}-{index}" for role, count in counts.items() for index in range(count)],
+        scenario,
+        Contract(heal_window=heal_window, late_write_window=heal_window),
+        server_count,
+    )
+    unit_blocks = unit_blocks or file_blocks
+    placement = Placement(
+        [list(servers) for servers in replica_sets],
+        unit_blocks,
+        -(-file_blocks // unit_blocks),
+        np.arange(len(replica_sets)),
+    )
+    cluster = AuditCluster(directory, spec, placement)
+    try:
+        await cluster.prefill()
+        yield cluster
+    finally:
+        await cluster.close()
