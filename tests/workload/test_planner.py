@@ -136,7 +136,7 @@ def test_hints_return_to_failed_writes_after_the_fence_and_after_the_fault():
 
 @pytest.mark.parametrize("rate", [8, 5000])
 def test_schedule_keeps_its_rate_and_bounds_its_backlog(rate):
-    schedule, total = ArrivalSchedule(random.Random(1)), 0
+    schedule, total = ArrivalSchedule(random.Random(1), 0.01), 0
     schedule.set_rate(rate, 0.0)
     for second in range(1, 101):
         schedule.advance(second)

@@ -25,7 +25,7 @@ from stamphunt.workload.messages import (
 from stamphunt.workload.mix import compute_mix
 from stamphunt.workload.operations import OperationTracker
 from stamphunt.workload.outbox import Outbox
-from stamphunt.workload.pacing import ArrivalSchedule, ConcurrencyWindow
+from stamphunt.workload.pacing import ArrivalSchedule, ConcurrencyWindow, compute_group_interval
 from stamphunt.workload.planner import Planner
 from stamphunt.workload.requests import ANY_ADDRESS, READ
 
@@ -68,7 +68,11 @@ class _Client:
         )
 
         self._base_rate = compute_mix(workload).arrivals_per_second / workload.client_count
-        self._schedule = ArrivalSchedule(random.Random(f"{spec.scenario.seed}/{writer}/schedule"))
+        machine_count = len(set(spec.machine_indexes.get("client", [0])))
+        self._schedule = ArrivalSchedule(
+            random.Random(f"{spec.scenario.seed}/{writer}/schedule"),
+            compute_group_interval(workload.client_count / machine_count),
+        )
         self._max_calls = session.max_outstanding_requests
         self._max_waiting = min(max(_TOTAL_WINDOW_REQUESTS // workload.client_count, 8), 2048)
         self._window = ConcurrencyWindow(

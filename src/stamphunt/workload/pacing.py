@@ -4,8 +4,17 @@ import math
 import random
 from collections import deque
 
-MIN_GROUP_INTERVAL_SECONDS = 0.01
 MAX_BACKLOG_SECONDS = 5.0
+_GROUPS_PER_MACHINE_SECOND = 2000
+
+
+def compute_group_interval(clients_per_machine: float) -> float:
+    """Return the seconds of arrivals that a client starts together.
+
+    A wake-up costs far more than a request, so the wake-ups of a machine are bounded. See
+    journal/client-batching.md.
+    """
+    return min(max(clients_per_machine / _GROUPS_PER_MACHINE_SECOND, 0.01), 1.0)
 
 
 class ArrivalSchedule:
@@ -15,7 +24,8 @@ class ArrivalSchedule:
     dropped, so that a long stall is not followed by an equally long overload.
     """
 
-    def __init__(self, generator: random.Random) -> None:
+    def __init__(self, generator: random.Random, group_interval: float) -> None:
+        self._group_interval = group_interval
         self._generator = generator
         self._rate = 0.0
         self._group_size = 1
@@ -27,7 +37,7 @@ class ArrivalSchedule:
         if arrivals_per_second == self._rate:
             return
         self._rate = arrivals_per_second
-        self._group_size = max(1, math.ceil(arrivals_per_second * MIN_GROUP_INTERVAL_SECONDS))
+        self._group_size = max(1, math.ceil(arrivals_per_second * self._group_interval))
         self._groups.clear()
         self.due_count = 0
         self.next_at = math.inf

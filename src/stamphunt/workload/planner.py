@@ -1,8 +1,7 @@
 """Chooses a client's requests: skew, ranges, reads before overwrites, steering and holes."""
 
 import random
-from collections.abc import Callable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numba import njit
@@ -58,7 +57,7 @@ _SETTINGS_DTYPE = np.dtype(
     align=True,
 )
 
-_compute_unit: Callable[[int, int, int], int] = njit(inline="always")(compute_unit)
+_compute_unit: Any = njit(inline="always")(compute_unit)
 
 
 class Plan(NamedTuple):

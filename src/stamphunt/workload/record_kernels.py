@@ -4,7 +4,7 @@
 A request makes at most one record per block, which bounds the size of `records`.
 """
 
-from collections.abc import Callable
+from typing import Any
 
 import numpy as np
 from numba import njit
@@ -31,7 +31,7 @@ _RUN_ID, _BLOCK_WORDS, _REGION_BLOCKS, _STAMP_BASE, _NUMBERS = range(5)
 _MAX_RECORD_BLOCKS = 0xFFFF
 _NO_RECORD = 0
 
-_compute_shard: Callable[[int, int, int], int] = njit(inline="always")(compute_shard)
+_compute_shard: Any = njit(inline="always")(compute_shard)
 
 
 def create_writer_state(layout: Layout, writer: int) -> Int64Array:

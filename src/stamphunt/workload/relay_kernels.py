@@ -1,6 +1,6 @@
 """A relay's per-record work: grouping by shard, counting, and remembering recent writes."""
 
-from collections.abc import Callable
+from typing import Any
 
 import numpy as np
 from numba import njit
@@ -11,8 +11,8 @@ from stamphunt.model.layout import compute_shard
 from stamphunt.model.placement import compute_unit
 from stamphunt.model.records import RecordKind
 
-_compute_shard: Callable[[int, int, int], int] = njit(inline="always")(compute_shard)
-_compute_unit: Callable[[int, int, int], int] = njit(inline="always")(compute_unit)
+_compute_shard: Any = njit(inline="always")(compute_shard)
+_compute_unit: Any = njit(inline="always")(compute_unit)
 _get_bucket = njit(inline="always")(get_bucket)
 
 
