@@ -104,7 +104,8 @@ class Peers:
             self._peers[self.own_index].healthy_since = None
         self.statuses = {self.own_index: self._get_own_status()}
         for node, peer in enumerate(self._peers):
-            if peer.status and self.clock - peer.heard_at < peer.timeout.seconds:
+            is_connected = peer.connection is not None and not peer.connection.is_closed
+            if peer.status and is_connected and self.clock - peer.heard_at < peer.timeout.seconds:
                 self.statuses[node] = peer.status
         self.healthy_nodes = [node for node, status in self.statuses.items() if status.is_writable]
         has_company = len(self.statuses) >= max(self.node_count / 2, MINIMUM_COPY_COUNT)

@@ -87,7 +87,7 @@ class WriteAheadLog:
             return
         if old_size:
             # A truncated file may have lost frames, so it must not vouch for any incarnation.
-            self._file.write(0, bytes(LINEAGE_BYTES))
+            self._file.write(0, bytes(min(old_size, LINEAGE_BYTES)))
             self._file.sync()
         self._file.allocate(0, size)
         # Overwriting written blocks needs no file system journal commit; unwritten extents do.

@@ -1,0 +1,203 @@
+"""Specific failures on virtual time, where waits are exact."""
+
+import asyncio
+import functools
+
+import pytest
+
+from tests.support.simulation.cluster import SETTINGS, SimulatedCluster
+from tests.support.simulation.loop import SimulatedLoop
+from tests.support.simulation.network import METADATA
+
+
+def simulate(test):
+    @functools.wraps(test)
+    def run_test(**arguments):
+        SimulatedLoop().run_until_complete(test(**arguments))
+
+    return run_test
+
+
+async def start_cluster(seed=0, node_count=3):
+    cluster = SimulatedCluster(seed, node_count, shard_count=node_count)
+    await asyncio.sleep(2)
+    cluster.start_load(mean_gap=0.03)
+    await asyncio.sleep(2 + cluster.random.random())
+    return cluster
+
+
+async def finish_run(cluster):
+    await cluster.stop_load()
+    return await cluster.verify_logs()
+
+
+def list_leaders(cluster):
+    return [cluster.find_leader(shard) for shard in range(len(cluster.disks))]
+
+
+def list_epochs(cluster):
+    return [shard.epoch for shard in cluster.nodes[0].shards]
+
+
+def restart_with_disk(cluster, index, snapshot):
+    cluster.kill_node(index)
+    cluster.disks[index].restore_snapshot(snapshot)
+    cluster.start_node(index)
+
+
+@pytest.mark.parametrize("node_count", [3, 12])
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("fault", ["kill", "power", "pause", "cut", "cut_out", "cut_in"])
+@simulate
+async def test_failover_takes_under_a_second_and_leadership_returns(fault, seed, node_count):
+    cluster = await start_cluster(seed, node_count)
+    others = [f"journal-{index}" for index in range(node_count)] + cluster.client_names
+    if fault in ("kill", "power"):
+        cluster.kill_node(0, lose_power=fault == "power")
+    cluster.get_process(0).is_paused = fault == "pause"
+    if fault in ("cut", "cut_out"):
+        cluster.fabric.blocked_links |= {("journal-0", name) for name in others}
+    if fault in ("cut", "cut_in"):
+        cluster.fabric.blocked_links |= {(name, "journal-0") for name in others}
+    await asyncio.sleep(3)
+    assert cluster.find_leader(0) not in (0, None)
+    cluster.fabric.blocked_links.clear()
+    cluster.get_process(0).resume()
+    cluster.start_node(0)
+    await asyncio.sleep(4)
+    assert list_leaders(cluster) == list(range(node_count))
+    assert await finish_run(cluster) == 0
+    assert cluster.longest_wait < 1
+
+
+@simulate
+async def test_appends_continue_during_a_metadata_outage():
+    cluster = await start_cluster()
+    cluster.fabric.blocked_links |= {(f"journal-{index}", METADATA) for index in range(3)}
+    await asyncio.sleep(20)
+    assert await finish_run(cluster) == 0
+    assert cluster.longest_wait < 0.1
+
+
+@simulate
+async def test_one_broken_link_causes_no_repeated_elections():
+    cluster = await start_cluster()
+    cluster.fabric.blocked_links |= {("journal-0", "journal-1"), ("journal-1", "journal-0")}
+    await asyncio.sleep(5)
+    epochs = list_epochs(cluster)
+    await asyncio.sleep(10)
+    assert list_epochs(cluster) == epochs
+    assert await finish_run(cluster) == 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("delay", "disk_latency"), [(1.0, 0.001), (0.001, 2.0), (0.5, 1.0)])
+@simulate
+async def test_lasting_slowness_causes_no_livelock(delay, disk_latency, seed):
+    cluster = SimulatedCluster(seed)
+    cluster.fabric.base_delay = delay
+    for disk in cluster.disks:
+        disk.latency = disk_latency
+    cluster.start_load(mean_gap=2)
+    await asyncio.sleep(90)
+    assert await finish_run(cluster) == 0
+
+
+@simulate
+async def test_a_full_disk_does_not_stop_appends():
+    cluster = await start_cluster()
+    cluster.disks[0].is_full = True
+    await asyncio.sleep(10)
+    assert cluster.find_leader(0) == 1
+    assert await finish_run(cluster) == 0
+    assert cluster.longest_wait < 1
+
+
+@simulate
+async def test_power_loss_with_one_node_that_never_returns_loses_nothing():
+    cluster = await start_cluster()
+    for index in range(3):
+        cluster.kill_node(index, lose_power=True)
+    cluster.start_node(1)
+    cluster.start_node(2)
+    assert await finish_run(cluster) == 0
+
+
+@simulate
+async def test_recovery_waits_when_only_a_restarted_member_answers():
+    cluster = await start_cluster()
+    cluster.kill_node(2)
+    await asyncio.sleep(2)
+    snapshot = cluster.disks[0].take_snapshot()
+    await asyncio.sleep(0.3)
+    cluster.kill_node(1)
+    restart_with_disk(cluster, 0, snapshot)
+    cluster.start_node(2)
+    await asyncio.sleep(30)
+    assert list_leaders(cluster) == [None] * 3
+    cluster.start_node(1)
+    assert await finish_run(cluster) == 0
+
+
+@pytest.mark.parametrize("age_seconds", [None, 0.4, 3])
+@simulate
+async def test_destroying_all_copies_of_an_open_segment_leaves_a_gap(age_seconds):
+    """The disks are emptied, or all replaced by copies that are `age_seconds` old."""
+    cluster = await start_cluster()
+    cluster.is_loss_expected = True
+    snapshots = [disk.take_snapshot() if age_seconds else {} for disk in cluster.disks]
+    await asyncio.sleep(age_seconds or 0)
+    for index, snapshot in enumerate(snapshots):
+        restart_with_disk(cluster, index, snapshot)
+    await asyncio.sleep(2)
+    assert await finish_run(cluster) >= 3
+
+
+@simulate
+async def test_members_that_never_return_leave_a_gap_after_the_loss_timeout():
+    cluster = await start_cluster(node_count=6)
+    await cluster.stop_load()
+    cluster.is_loss_expected = True
+    for index in range(3):
+        cluster.kill_node(index)
+    await asyncio.sleep(SETTINGS.loss_seconds - 5)
+    assert cluster.find_leader(0) is None
+    assert await cluster.verify_logs() > 0
+
+
+@simulate
+async def test_copies_are_restored_after_each_permanent_loss():
+    cluster = await start_cluster(node_count=6)
+    await cluster.stop_load()
+    for index in range(4):
+        cluster.kill_node(index)
+        await asyncio.sleep(8)
+    assert await cluster.verify_logs() == 0
+
+
+@simulate
+async def test_surplus_copies_are_removed_when_a_holder_returns():
+    cluster = await start_cluster(node_count=4)
+    await cluster.stop_load()
+    cluster.kill_node(0)
+    await asyncio.sleep(8)
+    catalog = cluster.nodes[3].shards[0].catalog
+    name = f"0-{catalog.sealed_segments[0].epoch}"
+    assert name in cluster.disks[3].list_directory("segments")
+    cluster.start_node(0)
+    await asyncio.sleep(8)
+    holders = [name in disk.list_directory("segments") for disk in cluster.disks]
+    assert holders == [True, True, True, False]
+    assert await cluster.verify_logs() == 0
+
+
+@simulate
+async def test_memory_and_metadata_do_not_grow_with_the_log():
+    cluster = await start_cluster()
+    keys = list(cluster.metadata_entries)
+    await asyncio.sleep(30)
+    assert sorted(cluster.metadata_entries) == sorted(keys)
+    assert sum(map(len, cluster.checker.logs)) > 5000
+    for node in cluster.nodes.values():
+        held_count = sum(tail.end - tail.start for tail in node.replica._tails)
+        assert held_count < 10 * SETTINGS.chunk_records
