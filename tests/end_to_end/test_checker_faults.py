@@ -1,33 +1,19 @@
 """Faults of the checker's own nodes, under load and together with server faults."""
 
-import os
 import shutil
 import signal
 
 import pytest
 
+from tests.support.machines import requires_root
 from tests.support.runs import Run, is_alive, wait_until
-
-requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and mounts need root")
-
-SERVER_FAULTS = [
-    {"at": "1s", "action": "kill", "nodes": [0], "duration": "3s"},
-    {"at": "5s", "action": "fill_disk", "nodes": [3], "duration": "2s"},
-]
-# About ten injections in a run of SMALL_SCENARIO, some of them into blocks that nothing rewrites.
-RARE_BUG = "misdirected_write=0.002"
-
-with_and_without_bug = pytest.mark.parametrize("has_bug", [False, True], ids=["clean", "bug"])
-
-
-def create_fault(role, action, nodes, at, duration="2s", **settings):
-    return {
-        "role": role,
-        "action": action,
-        "nodes": nodes,
-        "at": at,
-        "duration": duration,
-    } | settings
+from tests.support.verdicts import (
+    SERVER_FAULTS,
+    assert_right_verdict,
+    create_fault,
+    start_run,
+    with_and_without_bug,
+)
 
 
 def create_leader_faults(action, **settings):
@@ -86,19 +72,6 @@ CASES = [
 ]
 
 
-def start_run(run, settings, has_bug):
-    return run.start_scenario(settings, *(["--bug", RARE_BUG] if has_bug else []))
-
-
-def assert_right_verdict(run, has_bug):
-    verdict = run.wait_for_verdict("fail" if has_bug else "pass")
-    assert verdict["counts"]["block_writes_acknowledged"] > 0
-    assert verdict["counts"]["replica_blocks_pending"] == 0
-    if has_bug:
-        run.assert_findings_are_injected()
-    return verdict
-
-
 @with_and_without_bug
 @pytest.mark.parametrize("settings", CASES)
 def test_verdict_is_right_despite_checker_faults(settings, has_bug, tmp_path):
@@ -113,10 +86,6 @@ def kill_run(run):
     run.process.kill()
     run.process.wait()
     wait_until(lambda: not any(map(is_alive, processes)))
-
-
-def wait_for_load_seconds(run, seconds):
-    run.wait_for_status(lambda status: status.get("timings", {}).get("load_seconds", 0) >= seconds)
 
 
 @with_and_without_bug
@@ -172,7 +141,7 @@ def test_history_node_returns_with_a_bad_disk(change_disk, has_bug, tmp_path):
 
 def test_lost_history_is_inconclusive_and_causes_no_finding(tmp_path):
     with Run(tmp_path).start_scenario({"faults": SERVER_FAULTS}) as run:
-        wait_for_load_seconds(run, 4)
+        run.wait_for_load_seconds(4)
         kill_run(run)
         for directory in run.directory.glob("nodes/checker-*"):
             shutil.rmtree(directory)
@@ -183,7 +152,7 @@ def test_lost_history_is_inconclusive_and_causes_no_finding(tmp_path):
 
 def test_unplanned_server_crash_enters_the_timeline(tmp_path):
     with Run(tmp_path).start_scenario({}) as run:
-        wait_for_load_seconds(run, 1)
+        run.wait_for_load_seconds(1)
         run.find_process("server-3").kill()
         verdict = run.wait_for_verdict("pass")
     crashes = [event for event in verdict["faults"] if event["action"] == "crash"]

@@ -84,6 +84,11 @@ class Run:
     def wait_for_phase(self, *phases):
         return self.wait_for_status(lambda status: status["phase"] in phases)
 
+    def wait_for_load_seconds(self, seconds):
+        self.wait_for_status(
+            lambda item: item["phase"] and item["timings"]["load_seconds"] >= seconds
+        )
+
     def list_processes(self):
         return psutil.Process(self.process.pid).children(recursive=True)
 

@@ -21,6 +21,7 @@ from stamphunt.faults.validation import check_faults
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import Scenario
+from stamphunt.model.stored_json import read_json
 from stamphunt.model.verdict import Verdict
 from stamphunt.report.files import write_reports
 from stamphunt.targets.registry import load_adapter
@@ -144,7 +145,7 @@ def _execute_run(run: MachineRun, config: HostConfig, on_status: StatusCallback)
 
     async def watch_status() -> None:
         while True:
-            on_status(files.read_json(status_path, Verdict))
+            on_status(read_json(status_path, Verdict))
             await asyncio.sleep(_STATUS_INTERVAL_SECONDS)
 
     try:
@@ -159,7 +160,7 @@ def _execute_run(run: MachineRun, config: HostConfig, on_status: StatusCallback)
             with contextlib.suppress(ConfigurationError):
                 write_announcement(run.cluster, Announcement(run.spec, False))
     if not _has_finished(results):
-        status = mark_as_stopped(files.read_json(status_path, Verdict))
+        status = mark_as_stopped(read_json(status_path, Verdict))
         files.write_json(results / files.VERDICT_FILE, status)
     write_reports(results)
     return files.read_verdict(results)

@@ -25,10 +25,10 @@ def has_effect(event: FaultEvent) -> bool:
 
 def decide_verdict(spec: RunSpec, evidence: Evidence) -> tuple[Outcome, list[str]]:
     """Return the verdict and its reasons. A proven finding stands whatever else happened."""
-    failures = [_describe_group(group) for group in evidence.groups if group.waiver is None]
-    doubts = [*evidence.checker_failures, *(_find_doubts(spec, evidence))]
+    failures = [group.describe_cause() for group in evidence.groups if group.waiver is None]
+    doubts = [*evidence.checker_failures, *_find_doubts(spec, evidence)]
     waived = [
-        f"waived: {_describe_group(group)} ({group.waiver})"
+        f"waived: {group.describe_cause()} ({group.waiver})"
         for group in evidence.groups
         if group.waiver is not None
     ]
@@ -44,11 +44,6 @@ def decide_verdict(spec: RunSpec, evidence: Evidence) -> tuple[Outcome, list[str
     scope = "every read and every" if evidence.judges_load else "every"
     exception = ", apart from the waived findings" if waived else ""
     return "pass", [f"{scope} stored byte of every replica matches the history{exception}", *waived]
-
-
-def _describe_group(group: FindingGroup) -> str:
-    servers = f" on {', '.join(group.servers)}" if group.servers else ""
-    return f"{group.count:,} {group.kind} in {group.file_count:,} file(s){servers}"
 
 
 def _find_doubts(spec: RunSpec, evidence: Evidence) -> list[str]:

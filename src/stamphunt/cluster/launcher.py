@@ -22,6 +22,8 @@ def build_launch_command(cluster: Cluster, cluster_file: Path, machine: Machine)
     not. Only arguments that mean the same to both are accepted.
     """
     arguments = ["node", str(cluster_file.absolute()), machine.name, "--stop-on-end-of-input"]
+    if machine.host_config:
+        arguments += ["--host-config", machine.host_config]
     for argument in arguments:
         if shlex.quote(argument) != argument:
             raise ConfigurationError(f"cannot launch with {argument!r}: it has shell characters")

@@ -7,17 +7,15 @@ import secrets
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import TypeVar
 
-from msgspec import DecodeError, Struct, json
+from msgspec import json
 
 from stamphunt.model.errors import ConfigurationError
-from stamphunt.model.run import FORMAT_VERSION, RunSpec
+from stamphunt.model.run import RunSpec
+from stamphunt.model.stored_json import read_json
 from stamphunt.model.verdict import Verdict
 from stamphunt.runtime.disk import replace_file
 from stamphunt.transport.credentials import TOKEN_FILE, Credentials
-
-T = TypeVar("T")
 
 SPEC_FILE = "run.json"
 STATUS_FILE = "status.json"
@@ -32,29 +30,8 @@ _LOCK_FILE = "lock"
 _LOCK_TIMEOUT_SECONDS = 5.0
 
 
-class _Versioned(Struct):
-    format_version: int
-
-
 def write_json(path: Path, value: object, durable: bool = True) -> None:
     replace_file(path, json.format(json.encode(value)) + b"\n", durable)
-
-
-def read_json(path: Path, value_type: type[T]) -> T:
-    try:
-        data = path.read_bytes()
-        version = json.decode(data, type=_Versioned).format_version
-        if version > FORMAT_VERSION:
-            raise ConfigurationError(
-                f"{path} has format_version {version}; this release reads up to {FORMAT_VERSION}"
-            )
-        return json.decode(data, type=value_type)
-    except OSError as error:
-        raise ConfigurationError(
-            f"{path.parent} is not the output directory of a run: {path.name}: {error.strerror}"
-        ) from error
-    except DecodeError as error:
-        raise ConfigurationError(f"{path} is damaged: {error}") from error
 
 
 def read_spec(directory: Path) -> RunSpec:
