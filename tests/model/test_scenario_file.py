@@ -44,7 +44,7 @@ class Options(Struct):
 
 def get_options_type(adapter):
     if adapter != "reference":
-        raise ConfigurationError("is not installed")
+        raise ConfigurationError(f"{adapter} is not installed")
     return Options
 
 
@@ -98,7 +98,7 @@ FAULT = '[[faults]]\nat = "1s"\n'
             "workload.file_cuont = 3: unknown key; did you mean 'file_c",
         ),
         ('target.adaptor = "posix"', "did you mean 'adapter'?"),
-        ('target.adapter = "nfs"', 'target.adapter = "nfs": is not installed'),
+        ('target.adapter = "nfs"', "nfs is not installed"),
         ("target.adapter = [1]", "target.adapter = [1]: expected str"),
         ("target = 1", "target = 1: expected a table"),
         ("target.bugs.lost_hael = 1", "lost_hael = 1: unknown key; did you mean 'lost_heal'?"),

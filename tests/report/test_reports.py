@@ -191,7 +191,7 @@ def test_finding_text_names_file_block_stamps_bytes_and_replicas():
     finding = make_finding(LAYOUT)
     text = "\n".join(describe_finding(finding))
     assert f"torn_block in {finding.file}, block 12" in text
-    assert "w7#41 in sectors 0-3, w5#12 in sectors 4-7" in text
+    assert "7:41 in sectors 0-3, 5:12 in sectors 4-7" in text
     assert f"from 2072: {finding.found_bytes[2072:2080].hex()}" in text
     assert "server-1 wrong" in text
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import sys
 import time
 from collections.abc import Callable, Iterator
@@ -12,6 +13,7 @@ from stamphunt.report.verdict_text import describe_fault, describe_progress, lis
 
 _MIN_LOG_INTERVAL_SECONDS = 2.0
 _MAX_LOG_INTERVAL_SECONDS = 60.0
+_COUNTER = re.compile(r" [0-9][0-9,.]*")
 
 
 @contextlib.contextmanager
@@ -52,9 +54,10 @@ class ProgressLog:
             interval = max(_MIN_LOG_INTERVAL_SECONDS, status.seconds / 20)
             self._state = state
             self._next_time = self._clock() + min(interval, _MAX_LOG_INTERVAL_SECONDS)
-            warnings = list_warnings(status)
+            # A warning whose only change is a counter is not logged again.
+            warnings = {_COUNTER.sub("", text): text for text in list_warnings(status)}
             lines.append(describe_progress(status))
-            lines += [f"warning: {text}" for text in warnings if text not in self._warnings]
+            lines += [f"warning: {warnings[key]}" for key in warnings if key not in self._warnings]
             self._warnings = set(warnings)
         for line in lines:
             self._write_line(f"[{status.seconds:7.1f} s] {line}")

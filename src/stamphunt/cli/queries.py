@@ -44,6 +44,6 @@ def describe_explanation(explanation: BlockExplanation) -> list[str]:
         return [*lines, "No client has written or read this block."]
     return [
         *lines,
-        "Latest operations, as [begin, end] journal positions; w7#41 is request 41 of writer 7:",
+        "Latest operations, as [begin, end] journal positions; 7:41 is request 41 of writer 7:",
         *(f"  {line}" for line in list_operations(explanation.operations)),
     ]

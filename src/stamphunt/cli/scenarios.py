@@ -70,6 +70,8 @@ def check_scenario(arguments: Namespace) -> int:
 
     scenario = resolve_scenario(arguments.scenario)
     server_count, contract, warnings = _query_store(scenario)
+    if not scenario.faults:
+        warnings.append("the scenario lists no faults")
     with prefix_errors(arguments.scenario):
         validate_scenario(scenario, server_count)
     estimates = compute_estimates(scenario, server_count or contract.replica_count, contract)

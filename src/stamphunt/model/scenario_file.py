@@ -7,7 +7,6 @@ from typing import Any
 import msgspec
 from msgspec import structs
 
-from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.scenario import Scenario, TargetSettings
 from stamphunt.model.scenario_limits import validate_scenario
 from stamphunt.model.toml_file import InvalidValueError, convert_table, prefix_errors, read_toml
@@ -47,11 +46,7 @@ def _convert_target(table: object, get_options_type: OptionsTypeGetter) -> Targe
         raise InvalidValueError("target", table, "expected a table")
     options = dict(table)
     adapter = convert_table(options.pop("adapter", TargetSettings().adapter), str, "target.adapter")
-    try:
-        options_type = get_options_type(adapter)
-    except ConfigurationError as error:
-        raise InvalidValueError("target.adapter", adapter, str(error)) from error
-    resolved = convert_table(options, options_type, "target", other_keys=["adapter"])
+    resolved = convert_table(options, get_options_type(adapter), "target", other_keys=["adapter"])
     return TargetSettings(adapter=adapter, options=msgspec.to_builtins(resolved))
 
 

@@ -38,7 +38,7 @@ _SHOWN_BYTE_COUNT = 32
 
 def format_stamp(stamp: Stamp) -> str:
     names = {0: "zeros", PREFILL_WRITER: "prefill"}
-    return names.get(stamp.writer, f"w{stamp.writer}#{stamp.sequence}")
+    return names.get(stamp.writer, f"{stamp.writer}:{stamp.sequence}")
 
 
 def format_stamps(stamps: Sequence[Stamp]) -> str:
@@ -73,11 +73,11 @@ def describe_replica(replica: ReplicaEvidence) -> str:
 def describe_operation(operation: Operation) -> str:
     if operation.type == "write":
         fence = "" if operation.fence is None else f", fenced at {operation.fence}"
-        return f"write {format_stamp(get_stamp(operation))}: {operation.outcome}{fence}"
+        return f"write {format_stamp(get_stamp(operation))} {operation.outcome}{fence}"
     outcome: str = operation.outcome
     if outcome == "returned":
         outcome += f" {format_stamp(operation.returned) if operation.returned else 'invalid bytes'}"
-    return f"read by w{operation.writer}: {outcome}"
+    return f"read by {operation.writer} {outcome}"
 
 
 def format_interval(operation: Operation) -> str:
