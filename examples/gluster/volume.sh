@@ -51,12 +51,12 @@ wait_for_brick() {
   done
 }
 
-# Make the intact bricks forget that they hold newer data than brick INDEX.
+# Make the volume forget that brick INDEX missed writes, or was in the middle of one.
 erase_pending_markers() {
-  local file
+  local file name
   for file in "$WORK"/disk*/brick/stamphunt-*/f*; do
-    if getfattr --absolute-names -n "trusted.afr.v-client-$1" "$file" >/dev/null 2>&1; then
-      setfattr -n "trusted.afr.v-client-$1" -v 0x000000000000000000000000 "$file"
-    fi
+    for name in "v-client-$1" dirty; do
+      setfattr -n "trusted.afr.$name" -v 0x000000000000000000000000 "$file"
+    done
   done
 }
