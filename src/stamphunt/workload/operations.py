@@ -77,7 +77,7 @@ class OperationTracker:
         self._on_end = on_end
         self._on_error = on_error
         self._loop = asyncio.get_running_loop()
-        self._pool = BufferPool(max_free_bytes=max(4 * MIB, 16 * self._block_size))
+        self._pool = BufferPool(max_free_bytes=max(2 * MIB, 16 * self._block_size))
         self._waiting_batches: deque[_Batch] = deque()
         self._payload_counts: dict[tuple[int, int], int] = {}
         self.waiting_count = 0  # requests whose begin record is not confirmed
