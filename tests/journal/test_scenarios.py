@@ -80,6 +80,18 @@ async def test_appends_continue_during_a_metadata_outage():
 
 
 @simulate
+async def test_a_reader_leaves_a_deposed_leader_that_it_still_reaches():
+    cluster = await start_cluster()
+    positions = cluster.start_reader("judge-1", shard=0)
+    await asyncio.sleep(1)
+    cluster.fabric.blocked_links |= {("journal-0", f"journal-{index}") for index in (1, 2)}
+    await asyncio.sleep(2)
+    await cluster.stop_load()
+    await asyncio.sleep(1)
+    assert positions[-1] == len(cluster.checker.logs[0])
+
+
+@simulate
 async def test_one_broken_link_causes_no_repeated_elections():
     cluster = await start_cluster()
     cluster.fabric.blocked_links |= {("journal-0", "journal-1"), ("journal-1", "journal-0")}

@@ -79,11 +79,8 @@ class Shard:
         if (leader := self.get_active_leader()) is None:
             raise RemoteError(f"not the leader of shard {self.index}")
         position = request.position
-        if position >= leader.committed_position and request.wait_seconds > 0:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(request.wait_seconds):
-                    while position >= leader.committed_position and not leader.is_stopped:
-                        await leader.changed.wait()
+        if position >= leader.committed_position:
+            await self._wait_for_commit(leader, position, request.wait_seconds)
         committed = leader.committed_position
         if position >= committed or request.max_records <= 0:
             return ReadResponse(b"", committed)
@@ -144,6 +141,20 @@ class Shard:
                 with suppress(MetadataUnavailableError):
                     await self.catalog.save_watermark(position)
                     saved_position = position
+
+    async def _wait_for_commit(self, leader: Leader, position: int, timeout: float) -> None:
+        """A leader that misses a member may be deposed, so it does not report an idle log.
+
+        Its silence makes the reader look for a successor.
+        """
+        while position >= leader.committed_position and not leader.is_stopped:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(timeout):
+                    while position >= leader.committed_position and not leader.is_stopped:
+                        await leader.changed.wait()
+            if all(member.node in self._peers.statuses for member in leader.segment.members):
+                return
+            timeout = self._settings.tick_seconds
 
     def _learn_epoch(self, epoch: int) -> None:
         if epoch > self.epoch:

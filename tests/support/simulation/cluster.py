@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from functools import partial
 from types import SimpleNamespace
 
 from stamphunt.journal.client import JournalClient
@@ -87,7 +88,7 @@ class SimulatedCluster:
             self._writers.append(
                 self._start_task(context, self._write_records(client, writer, mean_gap))
             )
-            self._start_task(context, self._follow_log(client, writer % len(self.checker.logs)))
+            self._start_task(context, self._follow_log(client, writer % len(self.checker.logs), []))
 
     async def stop_load(self):
         """Wait until every append is confirmed."""
@@ -101,6 +102,12 @@ class SimulatedCluster:
         check = self.checker.verify_logs(JournalClient(context), self.is_loss_expected)
         async with asyncio.timeout(2 * self.settings.loss_seconds):
             return await self._start_task(context, check)
+
+    def start_reader(self, name, shard):
+        """Follow `shard` through a client that never appends. Return the positions that it read."""
+        context, positions = self._create_context(name, 0), []
+        self._start_task(context, self._follow_log(JournalClient(context), shard, positions))
+        return positions
 
     def _create_context(self, name, index):
         network = self._networks[name] = SimulatedNetwork(self.fabric, Process(self.loop, name))
@@ -127,14 +134,14 @@ class SimulatedCluster:
             for _ in range(self.random.choice([1, 1, 3])):
                 count = self.random.choice([1, 1, 1, 2, 5, 50 if self.random.random() < 0.1 else 3])
                 futures.append(self.checker.append(client, writer, shard, count))
-                futures[-1].add_done_callback(lambda _, at=self.loop.time(): self._note_wait(at))
+                futures[-1].add_done_callback(partial(self._note_wait, self.loop.time()))
             await asyncio.sleep(self.random.expovariate(1 / mean_gap))
         await asyncio.gather(*futures)
 
-    def _note_wait(self, started_at):
+    def _note_wait(self, started_at, _):
         self.longest_wait = max(self.longest_wait, self.loop.time() - started_at)
 
-    async def _follow_log(self, client, shard):
+    async def _follow_log(self, client, shard, positions):
         position = 0
         while True:
             try:
@@ -145,3 +152,4 @@ class SimulatedCluster:
             else:
                 self.checker.observe_records(shard, position, chunk.records)
                 position += len(chunk.records)
+                positions.append(position)
