@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Sequence
 from functools import partial
+from typing import Any
 
 import numpy as np
 
@@ -158,7 +159,8 @@ class HistoryClient:
             while not (await asyncio.wait([reply], timeout=_PING_INTERVAL_SECONDS))[0]:
                 ping = connection.call(protocol.PING, None, ping_timeout)
                 try:
-                    await asyncio.wait([reply, ping], return_when=asyncio.FIRST_COMPLETED)
+                    futures: list[asyncio.Future[Any]] = [reply, ping]
+                    await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
                 finally:
                     error = None if ping.cancel() else ping.exception()
                 if error and not reply.done():

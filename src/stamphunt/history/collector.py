@@ -19,7 +19,7 @@ from stamphunt.history.notes import (
     partition_violations,
     split_into_notes,
 )
-from stamphunt.history.protocol import GET_EVENTS, EventRequest
+from stamphunt.history.protocol import GET_EVENTS, EventBatch, EventRequest
 from stamphunt.journal.client import JournalClient
 from stamphunt.model.findings import Finding
 from stamphunt.runtime.context import NodeContext
@@ -50,7 +50,7 @@ class FindingCollector:
         self._handled_positions = [0 for _ in self._shards]
         self._complete_positions = [0 for _ in self._shards]
         self._required_positions = [0 for _ in self._shards]
-        self._polls: dict[int, asyncio.Future[object]] = {}
+        self._polls: dict[int, asyncio.Future[EventBatch]] = {}
         self._progress = asyncio.Condition()
         self._slots = asyncio.Semaphore(_CONCURRENT_INVESTIGATIONS)
         self._load_lock = asyncio.Lock()
@@ -122,7 +122,7 @@ class FindingCollector:
             start = time.monotonic()
             poll = asyncio.ensure_future(self._history.call(shard, GET_EVENTS, request))
             if wait_seconds:
-                self._polls[shard] = poll  # type: ignore[assignment]
+                self._polls[shard] = poll
             try:
                 await asyncio.wait([poll])
             finally:

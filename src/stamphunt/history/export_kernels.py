@@ -1,8 +1,8 @@
 """Kernels that turn journal records into JSON Lines events, one per block."""
 
 import numpy as np
-from numba import njit
 
+from stamphunt.history.jit import kernel, subroutine
 from stamphunt.history.jsonl_parser import DEFECT_NAMES, NULL, TYPE_NAMES
 from stamphunt.history.pair_map import EMPTY, delete_slot, find_slot, insert_pair
 from stamphunt.model.arrays import BoolArray, ByteArray, Int64Array, RecordArray
@@ -42,7 +42,7 @@ def create_texts(layout: Layout) -> ByteArray:
     return np.frombuffer(bytearray(rows), np.uint8).reshape(len(texts), -1)
 
 
-@njit(cache=True)
+@kernel
 def select_first_occurrences(records: RecordArray, numbers: Int64Array, mask: BoolArray) -> int:
     """Mark the records that are not resent duplicates. `numbers` has each writer's last number.
 
@@ -61,7 +61,7 @@ def select_first_occurrences(records: RecordArray, numbers: Int64Array, mask: Bo
     return len(records)
 
 
-@njit(cache=True)
+@subroutine
 def _add_event(
     events: Int64Array, count: int, text: int, operation: int, address: int, value: int
 ) -> int:
@@ -70,7 +70,7 @@ def _add_event(
     return count + 1
 
 
-@njit(cache=True)
+@subroutine
 def _is_covered(bounds: Int64Array, address: int) -> bool:
     """`bounds` holds the starts and ends of disjoint extents, alternating and ascending."""
     low, high = 0, len(bounds)
@@ -80,7 +80,7 @@ def _is_covered(bounds: Int64Array, address: int) -> bool:
     return low % 2 == 1
 
 
-@njit(cache=True)
+@subroutine
 def _mark_block(touched: Int64Array, address: int) -> bool:
     """Return whether the block was unmarked. One entry holds the bits of 32 blocks."""
     slot = find_slot(touched, address >> 5, 0)
@@ -89,7 +89,7 @@ def _mark_block(touched: Int64Array, address: int) -> bool:
     return not bits & bit
 
 
-@njit(cache=True)
+@kernel
 def expand_records(
     records: RecordArray,
     operations: Int64Array,
@@ -149,7 +149,7 @@ def expand_records(
     return count
 
 
-@njit(cache=True)
+@subroutine
 def _write_text(output: ByteArray, end: int, texts: ByteArray, row: int) -> int:
     length = int(texts[row, 0])
     for index in range(length):
@@ -157,7 +157,7 @@ def _write_text(output: ByteArray, end: int, texts: ByteArray, row: int) -> int:
     return end + length
 
 
-@njit(cache=True)
+@subroutine
 def _write_integer(output: ByteArray, end: int, value: int) -> int:
     if value < 0:
         output[end] = ord("-")
@@ -172,7 +172,7 @@ def _write_integer(output: ByteArray, end: int, value: int) -> int:
     return end + length
 
 
-@njit(cache=True, nogil=True)
+@kernel
 def format_events(events: Int64Array, texts: ByteArray, output: ByteArray) -> int:
     """Return the number of bytes written to `output`."""
     end = 0
@@ -180,13 +180,13 @@ def format_events(events: Int64Array, texts: ByteArray, output: ByteArray) -> in
         address, value = events[index, 2], events[index, 3]
         end = _write_text(output, end, texts, events[index, 0])
         end = _write_integer(output, end, events[index, 1])
-        end = _write_text(output, end, texts, np.int64(_FILE_TEXT))
+        end = _write_text(output, end, texts, _FILE_TEXT)
         end = _write_integer(output, end, address >> FILE_SHIFT)
-        end = _write_text(output, end, texts, np.int64(_BLOCK_TEXT))
+        end = _write_text(output, end, texts, _BLOCK_TEXT)
         end = _write_integer(output, end, address & BLOCK_MASK)
-        end = _write_text(output, end, texts, np.int64(_VALUE_TEXT))
+        end = _write_text(output, end, texts, _VALUE_TEXT)
         if value == NULL:
-            end = _write_text(output, end, texts, np.int64(_NULL_TEXT))
+            end = _write_text(output, end, texts, _NULL_TEXT)
         else:
             end = _write_integer(output, end, value)
         end = _write_text(output, end, texts, _END_TEXT + (-value & 7 if value < 0 else 0))

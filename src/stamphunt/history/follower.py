@@ -16,6 +16,7 @@ from collections.abc import Callable, Iterator
 
 from stamphunt.history.checkpoints import CheckpointLostError, CheckpointReplicator, Publication
 from stamphunt.history.file_store import DamagedFileError, FileStore
+from stamphunt.history.index.files import CorruptFileError
 from stamphunt.history.lookup import get_mergeable_files
 from stamphunt.history.protocol import JudgeUnavailableError, ShardStatus
 from stamphunt.history.shard_state import ShardState
@@ -35,6 +36,7 @@ _MAX_SILENCE_SECONDS = 3.0
 _MAX_RETRY_SECONDS = 5.0
 _MIN_CHECKPOINT_SECONDS = 0.05
 _TAKEOVER_INTERVALS = 3
+_DISK_ERRORS = OSError, DamagedFileError, CheckpointLostError, JudgeUnavailableError
 
 
 def _iterate_causes(error: BaseException) -> Iterator[BaseException]:
@@ -99,6 +101,9 @@ class ShardFollower:
             if state is None:
                 if self._failure:
                     raise JudgeUnavailableError(self._failure)
+            elif failure := state.judge.failure:
+                self._request_errors.put_nowait(failure)
+                raise JudgeUnavailableError(repr(failure))
             elif state.judge.position < min_position or self.committed_position < 0:
                 self.check_journal_contact()
                 self._required_position = max(self._required_position, min_position)
@@ -178,9 +183,7 @@ class ShardFollower:
             return await asyncio.to_thread(
                 ShardState, self._context.spec, self._shard, self.store, directory, checkpoint
             )
-        except OSError:
-            raise
-        except Exception as error:
+        except (CorruptFileError, DamagedFileError) as error:
             raise CheckpointLostError(publication.version, error) from error
 
     async def _apply_log(self, state: ShardState) -> None:
@@ -262,7 +265,7 @@ class ShardFollower:
     def _handle_failure(self, error: Exception) -> None:
         causes = list(_iterate_causes(error))
         self._failure = f"shard {self._shard}: {causes[0]!r}"
-        is_expected = isinstance(causes[0], OSError | DamagedFileError | CheckpointLostError)
+        is_expected = isinstance(causes[0], _DISK_ERRORS)
         logger.warning("restarting %s", self._failure, exc_info=None if is_expected else error)
         for cause in causes:
             if isinstance(cause, CheckpointLostError):

@@ -6,8 +6,7 @@ its invocation. A value that a read returns before any write of it gets a stamp 
 
 from enum import IntEnum
 
-from numba import njit
-
+from stamphunt.history.jit import kernel, subroutine
 from stamphunt.history.jsonl_parser import (
     BLOCK,
     DEFECT,
@@ -55,7 +54,7 @@ class Problem(IntEnum):
     UNKNOWN_FENCE = 6
 
 
-@njit(cache=True)
+@subroutine
 def _add_value(values: Int64Array, cursor: Int64Array, token: int, process: int, line: int) -> int:
     row = int(cursor[VALUE_COUNT])
     cursor[VALUE_COUNT] += 1
@@ -65,7 +64,7 @@ def _add_value(values: Int64Array, cursor: Int64Array, token: int, process: int,
     return row
 
 
-@njit(cache=True, nogil=True)
+@kernel
 def convert_events(
     events: Int64Array,
     blocks: Int64Array,

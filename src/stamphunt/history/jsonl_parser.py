@@ -6,8 +6,8 @@ heap: its first character (a quote for a string), its unescaped UTF-8 bytes, and
 """
 
 import numpy as np
-from numba import njit
 
+from stamphunt.history.jit import kernel, subroutine
 from stamphunt.history.pair_map import EMPTY, find_slot, insert_pair
 from stamphunt.model.arrays import ByteArray, Int64Array
 from stamphunt.model.content import Defect
@@ -45,12 +45,12 @@ _HEX_DIGITS = np.full(256, -(1 << 20), np.int64)
 _HEX_DIGITS[list(b"0123456789abcdefABCDEF")] = [*range(16), *range(10, 16)]
 
 
-@njit(cache=True, inline="always")
+@subroutine
 def _get_byte(data: ByteArray, index: int) -> int:
     return int(data[np.uint64(index)])  # an unsigned index needs no test for wraparound
 
 
-@njit(cache=True)
+@subroutine
 def _skip_spaces(data: ByteArray, index: int) -> int:
     byte = _get_byte(data, index)
     while byte <= 32 and (byte == 32 or byte == 9 or byte == 13):
@@ -59,14 +59,14 @@ def _skip_spaces(data: ByteArray, index: int) -> int:
     return index
 
 
-@njit(cache=True)
+@subroutine
 def _skip_digits(data: ByteArray, index: int) -> int:
     while _ZERO <= _get_byte(data, index) <= _ZERO + 9:
         index += 1
     return index
 
 
-@njit(cache=True)
+@subroutine
 def _read_code_unit(data: ByteArray, index: int) -> int:
     """Return the value of the escape `\\uXXXX` at `index`, or a negative number."""
     if data[index] != _BACKSLASH or data[index + 1] != ord("u"):
@@ -77,7 +77,7 @@ def _read_code_unit(data: ByteArray, index: int) -> int:
     return unit
 
 
-@njit(cache=True)
+@subroutine
 def _unescape_string(data: ByteArray, index: int) -> tuple[int, int]:
     end = index
     while data[index] != _QUOTE:
@@ -107,7 +107,7 @@ def _unescape_string(data: ByteArray, index: int) -> tuple[int, int]:
     return index + 1, end
 
 
-@njit(cache=True)
+@subroutine
 def _scan_string(data: ByteArray, index: int) -> tuple[int, int]:
     """Unescape the string at `index` in place. Return the index after it (or -1), and its end."""
     if _get_byte(data, index) != _QUOTE:
@@ -121,7 +121,7 @@ def _scan_string(data: ByteArray, index: int) -> tuple[int, int]:
             return _unescape_string(data, index)
 
 
-@njit(cache=True)
+@subroutine
 def _pack_letters(data: ByteArray, start: int, end: int) -> int:
     if end - start > 12:
         return _INVALID
@@ -134,7 +134,7 @@ def _pack_letters(data: ByteArray, start: int, end: int) -> int:
     return word
 
 
-@njit(cache=True)
+@subroutine
 def _scan_number(data: ByteArray, index: int) -> tuple[int, bool]:
     """Return the index after the number (or -1), and whether it is an integer."""
     start = index + (_get_byte(data, index) == _MINUS)
@@ -153,7 +153,7 @@ def _scan_number(data: ByteArray, index: int) -> tuple[int, bool]:
     return index, index == integer_end
 
 
-@njit(cache=True)
+@subroutine
 def _scan_key(data: ByteArray, index: int) -> tuple[int, int]:
     """Return the index of the member's value (or -1), and the code of its key."""
     after, end = _scan_string(data, index)
@@ -165,14 +165,14 @@ def _scan_key(data: ByteArray, index: int) -> tuple[int, int]:
     return _skip_spaces(data, after + 1), _pack_letters(data, index + 1, end)
 
 
-@njit(cache=True)
+@subroutine
 def _skip_value(data: ByteArray, index: int) -> int:
     """Validate any JSON value, and return the index after it, or -1."""
     stack = 1  # under a sentinel bit, one bit per open container: 1 for an object
     while True:
         byte = _get_byte(data, index)
         is_opened = False
-        if byte == _OPEN_BRACE or byte == _OPEN_BRACKET:
+        if byte in (_OPEN_BRACE, _OPEN_BRACKET):
             if stack >> MAX_DEPTH:
                 return -1
             index = _skip_spaces(data, index + 1)
@@ -186,7 +186,7 @@ def _skip_value(data: ByteArray, index: int) -> int:
         elif byte > 96:
             end = index + 4 + (byte == ord("f"))
             word = _pack_letters(data, index, end)
-            index = end if word == _TRUE or word == _FALSE or word == _NULL else -1
+            index = end if word in (_TRUE, _FALSE, _NULL) else -1
         else:
             index = _scan_number(data, index)[0]
         while not is_opened:
@@ -206,7 +206,7 @@ def _skip_value(data: ByteArray, index: int) -> int:
                 return -1
 
 
-@njit(cache=True)
+@subroutine
 def _intern_text(data: ByteArray, start: int, end: int, texts: Int64Array, heap: ByteArray) -> int:
     """`texts` maps (hash, collision number) to a heap offset. Its spare cell is the heap size."""
     digest = 0
@@ -231,7 +231,7 @@ def _intern_text(data: ByteArray, start: int, end: int, texts: Int64Array, heap:
         collision_count += 1
 
 
-@njit(cache=True)
+@subroutine
 def _convert_integer(data: ByteArray, start: int, end: int) -> int:
     """Return the token of a short integer, or _INVALID."""
     is_negative = _get_byte(data, start) == _MINUS
@@ -243,7 +243,7 @@ def _convert_integer(data: ByteArray, start: int, end: int) -> int:
     return -2 * value if is_negative else 2 * value
 
 
-@njit(cache=True)
+@subroutine
 def _validate_event(events: Int64Array, row: int) -> bool:
     """Also turn the block into a number, and the defect into a Defect or 0."""
     kind, function, block = events[row, TYPE], events[row, FUNCTION], events[row, BLOCK]
@@ -256,12 +256,10 @@ def _validate_event(events: Int64Array, row: int) -> bool:
         if (function != WRITE and function != NULL) or events[row, PROCESS] == _INVALID:
             return False
         events[row, FUNCTION] = function = WRITE
-    elif (kind != INVOKE and kind != OK and kind != FAIL and kind != INFO) or (
-        events[row, PROCESS] <= _INVALID
-    ):
+    elif kind not in (INVOKE, OK, FAIL, INFO) or (events[row, PROCESS] <= _INVALID):
         return False
     if function == WRITE:
-        needs_value = kind == INVOKE or kind == FENCE
+        needs_value = kind in (INVOKE, FENCE)
         is_value_valid = events[row, VALUE] > _INVALID or (
             events[row, VALUE] == NULL and not needs_value
         )
@@ -270,7 +268,7 @@ def _validate_event(events: Int64Array, row: int) -> bool:
     return bool(is_value_valid and events[row, FILE] > _INVALID and block >= 0 and not block & 1)
 
 
-@njit(cache=True, nogil=True)
+@kernel
 def parse_lines(
     data: ByteArray, line: int, events: Int64Array, texts: Int64Array, heap: ByteArray
 ) -> tuple[int, int]:

@@ -6,8 +6,8 @@ caller reserves room first.
 """
 
 import numpy as np
-from numba import njit
 
+from stamphunt.history.jit import hash_word, kernel, subroutine
 from stamphunt.model.arrays import Int64Array
 
 EMPTY = -1
@@ -30,15 +30,12 @@ def reserve_entries(table: Int64Array, count: int) -> Int64Array:
     return larger
 
 
-@njit(cache=True, inline="always")
+@subroutine
 def _get_home_slot(table: Int64Array, first: int, second: int) -> int:
-    mixed = (first * 0x1E3779B97F4A7C15 ^ first >> 32) + second
-    mixed = (mixed ^ mixed >> 32) * 0x3F58476D1CE4E5B9
-    mixed = (mixed ^ mixed >> 29) * 0x14D049BB133111EB
-    return (mixed ^ mixed >> 32) & len(table) - 2
+    return int(hash_word(hash_word(first) + second)) & len(table) - 2
 
 
-@njit(cache=True)
+@subroutine
 def find_slot(table: Int64Array, first: int, second: int) -> int:
     """Return the row of the pair, or else the empty row where it belongs."""
     slot = _get_home_slot(table, first, second)
@@ -47,14 +44,14 @@ def find_slot(table: Int64Array, first: int, second: int) -> int:
     return slot
 
 
-@njit(cache=True)
+@subroutine
 def insert_pair(table: Int64Array, slot: int, first: int, second: int, value: int) -> None:
     """`slot` is the result of `find_slot` for the pair."""
     table[-1, 0] += table[slot, 2] == EMPTY
     table[slot, 0], table[slot, 1], table[slot, 2] = first, second, value
 
 
-@njit(cache=True)
+@subroutine
 def delete_slot(table: Int64Array, slot: int) -> None:
     """Later rows of the probe sequence move back, so no tombstone is left."""
     mask = len(table) - 2
@@ -70,7 +67,7 @@ def delete_slot(table: Int64Array, slot: int) -> None:
     table[slot, 2] = EMPTY
 
 
-@njit(cache=True)
+@kernel
 def _copy_entries(source: Int64Array, target: Int64Array) -> None:
     for row in range(len(source) - 1):
         first, second, value = source[row, 0], source[row, 1], source[row, 2]

@@ -82,14 +82,11 @@ def explain_saved_block(run_directory: Path, address: int) -> BlockExplanation:
         run_lookup=run_lookup,
     )
     try:
-        for _, file in checkpoint.judge_files:
-            if not saved.store.has_file(file):
-                raise DamagedFileError(f"{saved.store.get_path(file.digest)} is missing or changed")
         with tempfile.TemporaryDirectory(prefix="stamphunt-") as directory:
             judge = restore_judge(spec, checkpoint, saved.store, Path(directory), os.symlink)
             state = judge.get_block_states(np.array([address], np.int64))
         return asyncio.run(finder.explain_block(spec.layout, state, judge.history_lost))
-    except DamagedFileError as error:
+    except (DamagedFileError, OSError) as error:
         raise ConfigurationError(f"the saved history is damaged: {error}") from error
 
 
@@ -140,7 +137,7 @@ def _count_operations(counts: JudgeCounts) -> int:
 
 def _replay_shard(spec: RunSpec, saved: SavedShard, judge: Judge, events: EventLog) -> list[str]:
     """Return the reasons why the shard's history is incomplete."""
-    doubts = []
+    doubts: list[str] = []
     try:
         for item in saved.read_log():
             if not isinstance(item, HistoryLostError):

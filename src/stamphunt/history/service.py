@@ -149,7 +149,7 @@ class JudgeService:
             lambda: state.events.end_position > request.position or follower.state is not state,
             request.wait_seconds,
         )
-        if follower.state is not state:
+        if follower.state is not state or state.judge.failure:
             raise JudgeUnavailableError(f"shard {request.shard} is being restarted")
         with follower.guard_request(state):
             events = state.events.read_batch(request.position)

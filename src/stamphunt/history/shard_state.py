@@ -5,7 +5,7 @@ import os
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar, cast
 
 import numpy as np
 
@@ -14,13 +14,39 @@ from stamphunt.history.file_store import FileStore
 from stamphunt.history.judge import Judge
 from stamphunt.history.lookup import OperationIndex
 from stamphunt.history.operations import OperationFinder
-from stamphunt.history.protocol import Checkpoint, StoredFile
+from stamphunt.history.protocol import Checkpoint, JudgeUnavailableError, StoredFile
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.histogram import create_histogram
 from stamphunt.model.run import RunSpec
 
 # Requests are served between slices, so a slice bounds their latency.
 _SLICE_RECORDS = 8192
+
+_Method = TypeVar("_Method", bound=Callable[..., object])
+
+
+def _guard_method(method: _Method) -> _Method:
+    def call_method(judge: "GuardedJudge", *arguments: object, **keywords: object) -> object:
+        if judge.failure is None:
+            try:
+                return method(judge, *arguments, **keywords)
+            except OSError as error:
+                judge.failure = error
+        raise JudgeUnavailableError(repr(judge.failure)) from judge.failure
+
+    return cast(_Method, call_method)
+
+
+class GuardedJudge(Judge):
+    """An OSError leaves a judge inconsistent, whoever called it. It then refuses every call."""
+
+    failure: OSError | None = None
+
+    apply = _guard_method(Judge.apply)
+    skip_gap = _guard_method(Judge.skip_gap)
+    get_block_states = _guard_method(Judge.get_block_states)
+    scan = _guard_method(Judge.scan)
+    write_checkpoint = _guard_method(Judge.write_checkpoint)
 
 
 def restore_judge(
@@ -29,12 +55,13 @@ def restore_judge(
     store: FileStore,
     directory: Path,
     link: Callable[[Path, Path], None] = os.link,
-) -> Judge:
+) -> GuardedJudge:
     """Give the checkpoint's files their names in the empty `directory`, and open them."""
     paths = [directory / Path(name).name for name, _ in checkpoint.judge_files]
     for path, (_, file) in zip(paths, checkpoint.judge_files, strict=True):
         link(store.get_path(file.digest).absolute(), path)
-    return Judge.restore(spec.layout, spec.contract.consistency, directory, paths)
+    judge = GuardedJudge.restore(spec.layout, spec.contract.consistency, directory, paths)
+    return cast(GuardedJudge, judge)
 
 
 class ShardState:
@@ -65,7 +92,7 @@ class ShardState:
             self.judge = restore_judge(spec, checkpoint, store, directory)
             self.lag_histogram = np.array(checkpoint.lag_histogram, np.int64)
         else:
-            self.judge = Judge(spec.layout, spec.contract.consistency, directory)
+            self.judge = GuardedJudge(spec.layout, spec.contract.consistency, directory)
             self.lag_histogram = create_histogram()
 
     async def apply_records(self, records: RecordArray) -> None:
@@ -76,8 +103,12 @@ class ShardState:
         for start in range(0, len(records), _SLICE_RECORDS):
             if start:
                 await asyncio.sleep(0)
-            if events := self.judge.apply(records[start : start + _SLICE_RECORDS]):
+            events = self.judge.apply(records[start : start + _SLICE_RECORDS])
+            try:
                 self.events.append(events)
+            except OSError as error:
+                self.judge.failure = error  # its position is past events that were not kept
+                raise
 
     def create_finder(
         self, read_records: Callable[[int, int], Awaitable[RecordArray]]
@@ -111,8 +142,7 @@ class ShardState:
             if indexing is not None:
                 indexing.result()  # an index that failed to take records must not be saved
             for path in paths:
-                # The last file is the judge's manifest, whose name need not be new.
-                file = None if path == paths[-1] else self._judge_files.get(path.name)
+                file = self._judge_files.get(path.name)
                 file = file or await asyncio.to_thread(self._store.add_link, path)
                 checkpoint.judge_files.append((path.name, file))
             self._judge_files = dict(checkpoint.judge_files)
