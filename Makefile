@@ -6,12 +6,12 @@ TEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
 .PHONY: install run test lint
 
-install: .venv/installed
+install: .venv/compiled
 
 run: install
 	$(BIN)/stamphunt run
 
-test: .venv/installed-dev
+test: .venv/installed-dev .venv/compiled
 	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist worksteal
 
 lint: .venv/installed-dev
@@ -23,6 +23,11 @@ lint: .venv/installed-dev
 .venv/installed: pyproject.toml constraints.txt
 	$(PYTHON) -m venv .venv
 	$(PIP_INSTALL) --editable .
+	touch $@
+
+# Numba does not recompile a kernel when only a function that it calls has changed.
+.venv/compiled: .venv/installed $(shell find src -name '*.py')
+	find src -name '*.nb[ci]' -delete
 	$(BIN)/python -m stamphunt.cluster.warmup
 	touch $@
 
