@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
+import numpy as np
 from llvmlite import ir
 from numba import njit, types
 from numba.core import cgutils
@@ -13,13 +14,13 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 # An int64 pointer. Unlike an array it is one argument and has no negative-index check.
 Words = Any
 
-_HASH_MULTIPLIER = 0x2545F4914F6CDD1D
+_HASH_MULTIPLIER = np.uint64(0x2545F4914F6CDD1D)
 _intrinsic = cast(Callable[[Any], Any], intrinsic)
 
 
 def kernel(function: Function) -> Function:
     """Compile a function that Python calls."""
-    return cast(Function, njit(cache=True, no_cfunc_wrapper=True)(function))
+    return cast(Function, cast(Any, njit)(cache=True, no_cfunc_wrapper=True)(function))
 
 
 def subroutine(function: Function) -> Function:
@@ -54,8 +55,9 @@ def prefetch_word(_context: Any, words: Any, _index: Any) -> Any:
 
 
 @subroutine
-def hash_word(word: Any) -> Any:
-    """Return a non-negative hash of an int64. Python may call it with an array."""
-    word = (word ^ (word >> 32)) * _HASH_MULTIPLIER
-    word = (word ^ (word >> 29)) * _HASH_MULTIPLIER
-    return word ^ (word >> 32)
+def hash_word(word: int) -> int:
+    """Return a non-negative hash. It is computed unsigned: signed overflow is undefined."""
+    mixed = np.uint64(word)
+    mixed = (mixed ^ mixed >> np.uint64(32)) * _HASH_MULTIPLIER
+    mixed = (mixed ^ mixed >> np.uint64(29)) * _HASH_MULTIPLIER
+    return int(np.int64((mixed ^ mixed >> np.uint64(32)) >> np.uint64(1)))

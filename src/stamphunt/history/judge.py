@@ -156,7 +156,8 @@ class Judge:
         heap, nodes = self._state.heap, self._state.get_writer_nodes()
         has_open = heap[nodes + h.OPEN_LIST + h.NEXT] != nodes + h.OPEN_LIST
         has_unknown = heap[nodes + h.UNKNOWN_LIST + h.NEXT] != nodes + h.UNKNOWN_LIST
-        return heap[nodes[has_open | has_unknown] + h.KEY]
+        writers: Int64Array = heap[nodes[has_open | has_unknown] + h.KEY]
+        return writers
 
     def get_writer_sequences(self) -> tuple[Int64Array, Int64Array]:
         """Return the writers that have records, in ascending order, and their last sequences."""

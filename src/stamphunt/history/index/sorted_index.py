@@ -44,7 +44,7 @@ class _RunReader:
 
     def take_rows(self, last_key: int) -> Int64Array:
         segment, start = self.segments[0], self._offset
-        end = self._offset = bisect_right(segment.rows[:, 0], last_key, start)  # type: ignore[call-overload]
+        end = self._offset = bisect_right(segment.rows[:, 0], last_key, start)
         if end == len(segment.rows):
             segment.verify()  # so that damaged rows never get a new, valid checksum
             self.segments.popleft()

@@ -140,9 +140,7 @@ def push_node(heap: Words, head: int, node: int) -> None:
 
 @subroutine
 def _get_bucket(heap: Words, key: int, address: int) -> int:
-    bucket: int = heap[BUCKETS] + (
-        hash_word(key + address * 0x61C8864680B583EB) & heap[BUCKET_MASK]
-    )
+    bucket: int = heap[BUCKETS] + (hash_word(key ^ hash_word(address)) & heap[BUCKET_MASK])
     return bucket
 
 
