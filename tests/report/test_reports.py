@@ -17,7 +17,7 @@ from stamphunt.report.finding_index import index_findings
 from stamphunt.report.finding_text import describe_finding, select_operations
 from stamphunt.report.finding_view import build_finding_view
 from stamphunt.report.timeline_chart import PLOT_HEIGHT, build_timeline
-from stamphunt.report.verdict_text import format_fraction
+from stamphunt.report.verdict_text import describe_verdict, format_fraction
 from tests.support.reports import (
     HOSTILE_TEXT,
     make_faults,
@@ -191,7 +191,7 @@ def test_finding_text_names_file_block_stamps_bytes_and_replicas():
     finding = make_finding(LAYOUT)
     text = "\n".join(describe_finding(finding))
     assert f"torn_block in {finding.file}, block 12" in text
-    assert "7:41 in sectors 0-3, 5:12 in sectors 4-7" in text
+    assert "write 7:41 in sectors 0-3, write 5:12 in sectors 4-7" in text
     assert f"from 2072: {finding.found_bytes[2072:2080].hex()}" in text
     assert "server-1 wrong" in text
 
@@ -217,3 +217,17 @@ def test_junit_fails_found_kinds_and_skips_waived_ones(tmp_path, pending_count):
 
 def test_only_full_coverage_is_shown_as_100_percent():
     assert [format_fraction(value) for value in (1, 0.99999, 0.57)] == ["100.0%", "99.9%", "57.0%"]
+
+
+def test_many_causes_do_not_hide_the_other_reasons():
+    findings = [make_finding(LAYOUT, server=f"server-{index}") for index in range(50)]
+    verdict = make_verdict([*findings, make_finding(LAYOUT, FindingKind.LATE_WRITE, waiver="old")])
+    *causes, waived = (group.describe_cause() for group in verdict.finding_groups)
+    verdict.reasons = [*causes, "history was lost", f"waived: {waived} (old)"]
+    assert describe_verdict(verdict)[:5] == [
+        "Verdict: fail",
+        "  50 torn_block on server-0, server-1, server-2, server-3 and 46 more",
+        "  history was lost",
+        "  waived: 1 late_write on server-1 (old)",
+        "",
+    ]

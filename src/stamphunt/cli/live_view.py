@@ -84,7 +84,7 @@ def render_status(status: Verdict, samples: Sequence[Sample]) -> RenderableType:
     add_rows("Reads", [f"{counts.block_reads_judged:,} judged"])
     audit = (
         f"{counts.replica_blocks_verified:,} replica blocks verified, "
-        f"{counts.replica_blocks_pending:,} pending, {status.coverage.audit_round_count:,} rounds"
+        f"{counts.replica_blocks_pending:,} pending"
     )
     add_rows("Audit", [audit])
     active = [f"{item.action} {item.node}" for item in status.faults if item.end_seconds is None]
@@ -94,7 +94,7 @@ def render_status(status: Verdict, samples: Sequence[Sample]) -> RenderableType:
         if item.end_seconds is not None
     )
     faults = f"{join_limited(active, 3) or 'none active'}; {healing_count} in the heal window"
-    add_rows("Faults", [f"{faults}; {len(status.faults):,} so far"], "yellow" if active else "")
+    add_rows("Faults", [faults], "yellow" if active else "")
     add_rows("Findings", [f"{status.finding_count:,}"], "bold red" if status.finding_count else "")
     add_rows("", map(describe_group, status.finding_groups[:_MAX_LIST_ROWS]), "red")
     if status.verdict != "fail":

@@ -56,6 +56,8 @@ def describe_sector_run(run: SectorRun) -> str:
     if run.sector_count == 1:
         sectors = f"sector {run.first_sector}"
     content = "corrupt bytes" if run.state == "corrupt" else format_stamp(get_stamp(run))
+    if (run.writer or 0) > PREFILL_WRITER:
+        content = f"write {content}"
     if run.state in ("misdirected", "foreign"):
         content += f" of {run.file} at byte {run.offset} ({run.state})"
     return f"{content} in {sectors}"

@@ -8,7 +8,7 @@ from stamphunt.model.findings import Finding, FindingKind
 from stamphunt.model.verdict import Verdict
 from stamphunt.report.finding_text import describe_finding
 from stamphunt.report.printable import make_printable, shorten_text
-from stamphunt.report.verdict_text import describe_groups, describe_verdict
+from stamphunt.report.verdict_text import describe_groups, describe_verdict, summarize_reasons
 
 _MAX_EXAMPLES = 3
 _MAX_LINE_LENGTH = 2000
@@ -27,7 +27,7 @@ def render_junit(verdict: Verdict, examples: Sequence[Finding]) -> bytes:
         SubElement(case, "system-out").text = _join_lines(describe_verdict(verdict))
     else:
         tag = "failure" if verdict.verdict == "fail" else "error"
-        message = ": ".join([verdict.verdict, *verdict.reasons[:1]])
+        message = ": ".join([verdict.verdict, *summarize_reasons(verdict)[:1]])
         _add_result(case, tag, message, describe_verdict(verdict))
     for kind in FindingKind:
         _add_kind(suite, verdict, kind, [item for item in examples if item.kind == kind])

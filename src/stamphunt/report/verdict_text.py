@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from stamphunt.model.findings import FindingGroup
+from stamphunt.model.findings import FindingGroup, FindingKind
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.model.units import format_duration
 from stamphunt.model.verdict import Counts, Verdict
@@ -10,7 +10,8 @@ from stamphunt.model.verdict import Counts, Verdict
 CHECKER_LIMIT_WARNING = "the checker, not the store, limits the load"
 SOURCE_NAMES = {"read": "a client read", "audit": "the replica audit", "read_back": "the read-back"}
 
-_MAX_LIST_LINES = 12
+_MAX_LIST_LINES = 8
+MAX_REASONS = _MAX_LIST_LINES + len(FindingKind)
 
 
 def join_limited(items: Sequence[str], limit: int) -> str:
@@ -49,6 +50,28 @@ def sort_groups(groups: Sequence[FindingGroup]) -> list[FindingGroup]:
 def describe_groups(groups: Sequence[FindingGroup]) -> list[str]:
     lines = [f"  {describe_group(group)}" for group in sort_groups(groups)]
     return ["Findings by cause:", *limit_lines(lines)]
+
+
+def summarize_reasons(verdict: Verdict) -> list[str]:
+    """Replace the reasons that name one cause each with one per kind, so that the rest is seen."""
+    by_kind: dict[tuple[str, str | None], list[FindingGroup]] = {}
+    cause_reasons = set()
+    for group in sort_groups(verdict.finding_groups):
+        by_kind.setdefault((group.kind, group.waiver), []).append(group)
+        cause = group.describe_cause()
+        cause_reasons.update([cause, f"waived: {cause} ({group.waiver})"])
+    failures: list[str] = []
+    waived: list[str] = []
+    for (kind, waiver), groups in by_kind.items():
+        servers = list(dict.fromkeys(server for group in groups for server in group.servers))
+        text = f"{sum(group.count for group in groups):,} {kind}"
+        text += f" on {join_limited(servers, 4)}" if servers else ""
+        if waiver is None:
+            failures.append(text)
+        else:
+            waived.append(f"waived: {text} ({waiver})")
+    others = [reason for reason in verdict.reasons if reason not in cause_reasons]
+    return [*failures, *others[:_MAX_LIST_LINES], *waived, *others[_MAX_LIST_LINES:]]
 
 
 def describe_fault(event: FaultEvent) -> str:
@@ -117,8 +140,11 @@ def describe_verdict(verdict: Verdict) -> list[str]:
         f"heal window {format_duration(verdict.heal_window_seconds)}",
         "Run": f"{verdict.run_id}, seed {verdict.seed}, {format_duration(verdict.seconds)}",
     }
+    if not (counts.block_writes_acknowledged or "load" in verdict.phase_begin_seconds):
+        for label in ("Block writes", "Block reads", "Coverage"):  # there was no load
+            del rows[label]
     return [
-        *describe_outcome(verdict.verdict, verdict.reasons),
+        *describe_outcome(verdict.verdict, summarize_reasons(verdict)),
         "",
         *(f"{label:<16}{text}" for label, text in rows.items()),
         *limit_lines([f"{'Warning':<16}{text}" for text in list_warnings(verdict)]),
@@ -126,4 +152,5 @@ def describe_verdict(verdict: Verdict) -> list[str]:
 
 
 def describe_outcome(outcome: str, reasons: Sequence[str]) -> list[str]:
-    return [f"Verdict: {outcome}", *limit_lines([f"  {reason}" for reason in reasons])]
+    lines = [f"  {reason}" for reason in reasons]
+    return [f"Verdict: {outcome}", *limit_lines(lines, MAX_REASONS)]
