@@ -1,6 +1,9 @@
 """Numba decorators and intrinsics for the judge and its index."""
 
+import zlib
 from collections.abc import Callable
+from pathlib import Path
+from types import ModuleType
 from typing import Any, TypeVar, cast
 
 import numpy as np
@@ -19,7 +22,18 @@ _intrinsic = cast(Callable[[Any], Any], intrinsic)
 
 
 def kernel(function: Function) -> Function:
-    """Compile a function that Python calls."""
+    """Compile a function that Python calls, and cache it on disk.
+
+    Numba invalidates its cache only if the function's own file changes. So the cached name gets a
+    checksum of this module and of the stamphunt modules that the function's module imports by name.
+    """
+    paths = {__file__} | {
+        str(value.__file__)
+        for value in function.__globals__.values()
+        if isinstance(value, ModuleType) and value.__name__.startswith("stamphunt.")
+    }
+    checksum = zlib.crc32(b"".join(Path(path).read_bytes() for path in sorted(paths)))
+    function.__qualname__ += f"_{checksum:08x}"
     return cast(Function, cast(Any, njit)(cache=True, no_cfunc_wrapper=True)(function))
 
 
