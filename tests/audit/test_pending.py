@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+import time
 
 import pytest
 from msgspec import structs
@@ -184,3 +185,17 @@ async def test_lost_history_allows_only_findings_that_need_none(tmp_path, monkey
         monkeypatch.setattr(Judge, "history_lost", lost, raising=False)
         assert (await cluster.run_final()).is_complete
     assert [item[:2] for item in cluster.list_findings()] == [("misdirected_block", 9)]
+
+
+async def test_settled_run_is_audited_without_another_heal_window(tmp_path):
+    async with start_cluster(tmp_path, heal_window=WINDOW) as cluster:
+        await cluster.write(7, servers=[0, 2])
+        await cluster.auditor.run_final(is_settled=True)
+    assert cluster.list_findings() == [("replica_mismatch", 7, [1])]
+
+
+async def test_paused_coordinator_does_not_reach_its_deadline(tmp_path):
+    async with start_cluster(tmp_path, final_timeout=FINAL_TIMEOUT) as cluster:
+        task = await start_final_audit(cluster)
+        time.sleep(FINAL_TIMEOUT + 1)  # blocks the event loop, as SIGSTOP would
+        assert (await task).is_complete

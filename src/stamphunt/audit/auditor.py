@@ -70,10 +70,14 @@ class Auditor:
         """Audit incrementally until cancelled."""
         await self._rounds.run()
 
-    async def run_final(self) -> None:
-        """Call after the last write. Returns when all is compared, or at the deadline."""
+    async def run_final(self, is_settled: bool = False) -> None:
+        """Call after the last write. Returns when all is compared, or at the deadline.
+
+        With `is_settled`, the caller knows that a heal window has passed since the last write or
+        fence was journaled, and the audit waits only for the heal windows of faults.
+        """
         self._final = FinalAudit(self._comparator)
-        await self._final.run()
+        await self._final.run(is_settled)
 
     def get_unaudited_faults(self) -> list[FaultEvent]:
         """Return the server faults whose writes a round has yet to audit."""

@@ -68,9 +68,7 @@ def refine_kind(finding: Finding) -> FindingKind:
     if write is None or write.outcome != "unknown" or write.fence is None:
         return finding.kind
     # The write may also have landed in time: on a server that then failed, or before a read.
-    wrong = {
-        replica.server for replica in finding.replicas if replica.state in WRONG_REPLICA_STATES
-    }
+    wrong = _list_wrong_servers(finding)
     has_stayed = finding.kind != FindingKind.LOST_WRITE and (
         not wrong or any(event.node in wrong for event in finding.faults)
     )
@@ -89,9 +87,7 @@ def select_faults(events: Sequence[FaultEvent], servers: list[int]) -> list[Faul
 
 def summarize_finding(finding: Finding) -> str:
     """Return one sentence for a finding of the audit."""
-    wrong = [
-        replica.server for replica in finding.replicas if replica.state in WRONG_REPLICA_STATES
-    ]
+    wrong = _list_wrong_servers(finding)
     if finding.source == "read_back":
         subject = "The read-back through the client interface returned"
     else:
@@ -133,3 +129,7 @@ def _name_content(finding: Finding) -> str:
 def _find_write(operations: list[Operation], stamp: int) -> Operation | None:
     writes = (operation for operation in operations if operation.type == "write")
     return next((item for item in writes if make_stamp(item.writer, item.sequence) == stamp), None)
+
+
+def _list_wrong_servers(finding: Finding) -> list[str]:
+    return [item.server for item in finding.replicas if item.state in WRONG_REPLICA_STATES]

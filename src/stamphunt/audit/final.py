@@ -24,8 +24,14 @@ _MAX_REASONS = 20
 
 def get_final_timeout(spec: RunSpec) -> float:
     """Return the seconds without progress after which the final audit ends."""
-    timeout = spec.scenario.audit.final_timeout
-    return min(max(20.0, 2 * spec.contract.heal_window), 600.0) if timeout is None else timeout
+    if spec.scenario.audit.final_timeout is not None:
+        return spec.scenario.audit.final_timeout
+    outages = [
+        fault.duration
+        for fault in spec.scenario.faults
+        if fault.phase == "final_audit" and fault.duration != "forever"
+    ]
+    return min(max(20.0, 2 * spec.contract.heal_window), 600.0) + max(outages, default=0.0)
 
 
 class FinalAudit:
@@ -39,7 +45,8 @@ class FinalAudit:
         self._tasks: dict[Sweep, asyncio.Task[None]] = {}
         self._restart_counts: Counter[Sweep] = Counter()
         self._wakeup = asyncio.Event()
-        self._deadline: asyncio.Timeout | None = None
+        self._progress_seconds = -math.inf
+        self._idle_seconds = 0.0
         self._problem = "the history nodes or the client hosts did not answer"
         self.sweeps: list[Sweep] = []
         self.begin_seconds = self._faults.get_time()
@@ -48,16 +55,14 @@ class FinalAudit:
         self.end_seconds: float | None = None
         self.is_complete = False
 
-    async def run(self) -> None:
+    async def run(self, is_settled: bool) -> None:
         try:
-            with contextlib.suppress(TimeoutError):
-                async with (
-                    asyncio.timeout(get_final_timeout(self._spec)) as self._deadline,
-                    asyncio.TaskGroup() as group,
-                ):
-                    await self._schedule_sweeps(group)
+            async with asyncio.TaskGroup() as group:
+                scheduler = group.create_task(self._schedule_sweeps(group, is_settled))
+                await self._watch_progress(scheduler)
+                for task in scheduler, *self._tasks.values():
+                    task.cancel()
         finally:
-            self._deadline = None
             self.end_seconds = self._faults.get_time()
 
     def get_pending_reasons(self) -> list[str]:
@@ -106,20 +111,32 @@ class FinalAudit:
 
     def _extend_deadline(self, progress_seconds: float) -> None:
         """Note that there was progress, or that it is due, at `progress_seconds`."""
-        if self._deadline and not self._deadline.expired():
-            delay = progress_seconds - self._faults.get_time() + get_final_timeout(self._spec)
-            when = asyncio.get_running_loop().time() + delay
-            if when > (self._deadline.when() or 0):
-                self._deadline.reschedule(when)
+        self._progress_seconds = max(self._progress_seconds, progress_seconds)
+        self._idle_seconds = 0.0
 
-    async def _schedule_sweeps(self, group: asyncio.TaskGroup) -> None:
+    async def _watch_progress(self, scheduler: asyncio.Task[None]) -> None:
+        """Return when `scheduler` ends, or at the deadline."""
+        loop, reporter = asyncio.get_running_loop(), self._comparator.reporter
+        timeout = get_final_timeout(self._spec)
+        while not scheduler.done() and self._idle_seconds <= timeout:
+            start, finding_count = loop.time(), reporter.get_finding_count()
+            await asyncio.wait([scheduler], timeout=_TICK_SECONDS)
+            if reporter.get_finding_count() > finding_count:
+                self._extend_deadline(self._faults.get_time())
+            elif self._faults.get_time() > self._progress_seconds:
+                # Time during which this process was paused or starved does not count.
+                self._idle_seconds += min(loop.time() - start, 2 * _TICK_SECONDS)
+
+    async def _schedule_sweeps(self, group: asyncio.TaskGroup, is_settled: bool) -> None:
         generation = await self._comparator.judges.take_generation()
-        await self._topology.refresh()
+        if is_settled:
+            generation = Generation(generation.positions, -math.inf)
+        await self._topology.refresh_until_available()
         while True:
             self._wakeup.clear()
             if self._update_sweeps(group, generation):
                 self._problem = "the faults and the placement could not be confirmed"
-                await self._topology.refresh()
+                await self._topology.refresh_until_available()
                 if self._update_sweeps(group, generation):
                     self.is_complete = True
                     return

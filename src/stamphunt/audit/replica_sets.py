@@ -1,6 +1,7 @@
 """The replica sets of a placement, and when each may be compared."""
 
 import asyncio
+import logging
 import math
 from collections import Counter
 from collections.abc import Awaitable, Callable
@@ -12,6 +13,11 @@ from stamphunt.audit.scope import Extents, Scope, Units
 from stamphunt.model.placement import Placement
 from stamphunt.model.run import RunSpec
 from stamphunt.model.timeline import FaultEvent, FaultView, get_heal_deadline
+from stamphunt.transport.method import RpcError
+
+logger = logging.getLogger(__name__)
+
+_RETRY_SECONDS = 1.0
 
 
 @dataclass(frozen=True, eq=False)
@@ -49,9 +55,13 @@ class Topology:
                 self._set_placement(placement)
                 self._finished_count = self._started_count
 
-    def get_faults(self, replica_set: ReplicaSet) -> list[FaultEvent]:
-        events = self._faults.get_events()
-        return [event for event in events if event.affects_servers(replica_set.servers)]
+    async def refresh_until_available(self) -> None:
+        while True:
+            try:
+                return await self.refresh()
+            except RpcError as error:
+                logger.warning("cannot read the placement: %s", error)
+                await asyncio.sleep(_RETRY_SECONDS)
 
     def get_healed_times(self, sets: list[ReplicaSet], ended_only: bool = False) -> list[float]:
         """Return the run seconds from which each set must be healed; infinity during a fault."""

@@ -66,6 +66,9 @@ class Reporter:
         self._faults = faults
         self._lock = asyncio.Lock()  # so that the ledger's capacity is not spent twice
 
+    def get_finding_count(self) -> int:
+        return self._collector.ledger.count
+
     async def report_replicas(
         self,
         servers: list[int],

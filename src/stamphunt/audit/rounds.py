@@ -66,7 +66,7 @@ class Rounds:
         self._search_cursor = 0
 
     async def run(self) -> None:
-        await self._topology.refresh()
+        await self._topology.refresh_until_available()
         self._update_lanes()
         if self._settings.interval and self._lanes:
             async with asyncio.TaskGroup() as group:
@@ -270,8 +270,8 @@ class Rounds:
 
     async def _recheck_blocks(self, lane: _Lane) -> None:
         """Blocks that stay undecided were written again, so a later round has them."""
-        mature_seconds = self._faults.get_time() - self._heal_window
-        while lane.undecided and lane.undecided[0].seconds <= mature_seconds:
+        now = self._faults.get_time()
+        while lane.undecided and lane.undecided[0].seconds + self._heal_window <= now:
             group = self._comparator.create_group(lane.replica_set)
             await self._comparator.recheck(lane.replica_set, group, lane.undecided[0])
             lane.undecided.popleft()

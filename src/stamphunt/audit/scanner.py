@@ -27,7 +27,8 @@ from stamphunt.targets.protocol import ReplicaFile, ReplicaReader, Target
 MAX_ENTRIES = 1 << 20
 
 _PAGE_SIZE = 4096
-_BUFFER_SIZE = 2 << 20  # one huge page, which direct I/O pins much faster than 512 small ones
+_HUGE_PAGE_SIZE = 2 << 20  # direct I/O pins one much faster than 512 small pages
+_BUFFER_SIZE = 4 * _HUGE_PAGE_SIZE  # see journal/scanner.md
 _READS_PER_CHUNK = 64
 _MAX_HOLE_READ_SIZE = 64 << 10  # a hole up to this size costs less to read than another request
 _DATA_EXTENTS_PER_STEP = 256
@@ -50,12 +51,12 @@ async def scan_replica(scan: Scan, reader: ReplicaReader, executor: Executor) ->
     await asyncio.gather(*(loop.run_in_executor(executor, worker.run) for _ in range(depth)))
 
 
-def _allocate_huge_page() -> ByteArray:
-    memory = mmap.mmap(-1, 2 * _BUFFER_SIZE, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
+def _allocate_huge_pages() -> ByteArray:
+    memory = mmap.mmap(-1, _BUFFER_SIZE + _HUGE_PAGE_SIZE, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
     with contextlib.suppress(OSError):
         memory.madvise(mmap.MADV_HUGEPAGE)
     array = np.frombuffer(memory, np.uint8)
-    return array[-array.ctypes.data % _BUFFER_SIZE :][:_BUFFER_SIZE]
+    return array[-array.ctypes.data % _HUGE_PAGE_SIZE :][:_BUFFER_SIZE]
 
 
 class _ReplicaScan:
@@ -83,7 +84,7 @@ class _ReplicaScan:
                     file = self._reader.open_file(self._layout.get_path(file_index))
                     stack.callback(file.close)
                 if buffer is None:
-                    buffer = _allocate_huge_page()
+                    buffer = _allocate_huge_pages()
                 self._read_chunk(file, chunk, buffer)
 
     def _plan_chunks(self) -> Iterator[Chunk]:

@@ -81,7 +81,9 @@ class Sweep:
     def reset(self) -> None:
         """Forget all progress. `run` must not be running."""
         self._cursor = 0
-        self._failure_count = 0
+        self._has_failed = False
+        self._has_read = False
+        self._wasted_count = 0  # consecutive attempts that read data and then failed
         self._undecided: deque[tuple[Observation, int]] = deque()
         self._undecided_count = 0
         self._passed_count = 0
@@ -95,6 +97,7 @@ class Sweep:
 
     async def run(self, generation: Generation) -> None:
         while not self.is_complete:
+            self._has_read = False
             try:
                 has_room = self._undecided_count < _MAX_UNDECIDED_BLOCKS
                 if has_room and self._passed_count < self.total_blocks:
@@ -104,18 +107,20 @@ class Sweep:
                 else:
                     self.is_complete = True
             except (SourceError, DisturbedError, RpcError) as error:
-                if not self._failure_count:
+                if not self._has_failed:
                     logger.warning("replica set %d: %s", self.replica_set.index, error)
-                self._failure_count += 1
+                self._has_failed = True
+                self._wasted_count += self._has_read
                 self.problem = str(error)
                 await asyncio.sleep(_RETRY_SECONDS)
             else:
-                self._failure_count = 0
+                self._has_failed, self._wasted_count = False, 0
 
     @asynccontextmanager
     async def _open_group(self, is_new_work: bool) -> AsyncIterator[SourceGroup]:
         def note_progress() -> None:
-            if is_new_work and self._failure_count < _MAX_ATTEMPTS:
+            self._has_read = True
+            if is_new_work and self._wasted_count < _MAX_ATTEMPTS:
                 self._extend_deadline(self._faults.get_time())
 
         if self._hosts is None:
@@ -129,6 +134,10 @@ class Sweep:
         limit = min(BATCH_BLOCKS, _BATCH_BYTES // comparator.context.spec.layout.block_size)
         depth = max(2, _SERVER_QUEUE_DEPTH // self.replica_set.sharing_count)
         remaining = self._scope.clip(self._cursor)
+        if self._has_failed and not self.is_read_back:
+            # While one scanner is down, a batch would only keep the disks of the others busy.
+            first = remaining.clip(0, remaining.find_end(1)).get_addresses()
+            await comparator.create_group(self.replica_set).read_blocks(first, remaining.units)
         async with self._open_group(is_new_work=True) as group:
             async with comparator.reserve_judges():
                 end, addresses = await comparator.judges.plan_batch(
@@ -141,7 +150,8 @@ class Sweep:
             scope = remaining.clip(0, end)
             if self.is_read_back:
                 scope = Scope(Extents.from_addresses(addresses), scope.units)
-            self.problem = ""
+            if self._wasted_count < _MAX_ATTEMPTS and not self.is_read_back:
+                self.problem = ""
             if len(scope.extents):
                 handle, is_client = create_handle(self._slot), self.is_read_back
                 request = ScanRequest(handle, scope, not is_client, depth, is_client)
@@ -149,7 +159,7 @@ class Sweep:
                 end = min(end, batch.end)
                 self.read_back_count += len(addresses)
                 self._defer_blocks(batch.undecided, 1)
-        self._cursor = end
+        self._cursor, self.problem = end, ""
         self._passed_count = self._scope.clip(0, end).count_blocks()
         self._extend_deadline(self._faults.get_time())
 
