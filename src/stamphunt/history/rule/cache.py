@@ -166,11 +166,13 @@ def store_rows(
         changed = slots[slot + SLOT_CHANGED] << FLAG_BITS
         if slots[slot + SLOT_CHANGED] == h.BEFORE_ALL:
             continue
-        if not flags & ACTIVE or not versions.is_block_idle(heap, value):
+        if flags & ACTIVE:
+            # The row of a block that is not idle lacks its state, so it must be written again.
+            heap[value + h.IS_DIRTY] = not versions.is_block_idle(heap, value)
+        if not flags & ACTIVE or heap[value + h.IS_DIRTY]:
             rows[row], rows[row + 1], rows[row + 2] = address, value, changed | flags & FLAG_MASK
             row += ROW_WIDTH
             continue
-        heap[value + h.IS_DIRTY] = 0
         link = heap[value + h.APPLIED_LIST + h.NEXT]
         while link != value + h.APPLIED_LIST:
             version = link - h.BLOCK_LINK
