@@ -209,6 +209,8 @@ def _expire_predecessors(heap: Words, block: int, version: int, saved: int) -> N
         link = heap[link + h.PREVIOUS]
         if other == version:
             continue
+        if heap[other + h.ORDERED] == h.BEFORE_ALL and heap[version + h.FLAGS] & h.RETIRED:
+            return  # BEFORE_ALL stands for a position after every version retired at that time
         if heap[other + h.EXPIRY] <= saved:
             successor = heap[other + h.SUCCESSOR]
             if successor == stamp or heap[other + h.EXPIRY] > heap[other + h.ORDERED]:
