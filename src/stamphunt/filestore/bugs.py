@@ -16,13 +16,13 @@ BugName = Literal[
 
 # Per eligible block. Each gives a few dozen injections in the default scenario.
 DEFAULT_PROBABILITIES: dict[str, float] = {
-    "lost_heal": 0.05,
+    "lost_heal": 0.03,
     "torn_write": 0.001,
     "stale_replica": 0.005,
     "early_ack": 0.006,
     "misdirected_write": 0.0006,
     "bit_rot": 0.0006,
-    "refused_write_applied": 0.3,
+    "refused_write_applied": 0.1,
     "late_write": 0.008,
-    "reverse_heal": 0.05,
+    "reverse_heal": 0.03,
 }
