@@ -177,6 +177,7 @@ class FindingCollector:
             return build_finding(self._layout, violation)
 
     async def _commit_note(self, shard: int, note: FindingNote) -> None:
+        note.admit_findings(self.ledger)
         if self._is_durable:
             await asyncio.shield(self._journal.append(shard, encode_note(note)))
         self._apply_note(shard, note)

@@ -1,7 +1,8 @@
 """Prints a saved run's history as JSON Lines, shard after shard.
 
 Each request is its own process, because a client may have several open on one block. Values are
-content IDs. A legal mix of versions has no value, so such a read ends with `info`.
+content IDs. A read of invalid bytes ends with `info` unless the run reported it, because only the
+bytes tell a legal mix of versions from a torn block.
 """
 
 from pathlib import Path
@@ -13,7 +14,6 @@ from stamphunt.history import export_kernels as kernels
 from stamphunt.history.events import EventLog
 from stamphunt.history.file_store import DamagedFileError
 from stamphunt.history.judge_types import Violation
-from stamphunt.history.notes import summarize_violations
 from stamphunt.history.pair_map import EMPTY, create_map, reserve_entries
 from stamphunt.history.pair_set import PairSet
 from stamphunt.history.saved_shard import SavedShard, open_saved_run
@@ -39,7 +39,7 @@ def export_history(run_directory: Path, stream: BinaryIO) -> None:
 
 def _export_shard(layout: Layout, saved: SavedShard, stream: BinaryIO) -> str | None:
     try:
-        exporter = _ShardExporter(layout, _read_invalid_contents(saved), stream)
+        exporter = _ShardExporter(layout, _read_invalid_reads(saved), stream)
     except DamagedFileError as error:
         return str(error)
     for item in saved.read_log():
@@ -48,13 +48,12 @@ def _export_shard(layout: Layout, saved: SavedShard, stream: BinaryIO) -> str | 
     return None
 
 
-def _read_invalid_contents(saved: SavedShard) -> PairSet:
-    """Return the invalid bytes that the run's judge did not excuse as a mix."""
+def _read_invalid_reads(saved: SavedShard) -> PairSet:
+    """Return the address and position of each read whose invalid bytes the judge reported."""
     pairs = PairSet()
     for batch in EventLog(saved.store, saved.read_checkpoint().event_files).iterate_batches():
         if found := [item for item in batch if isinstance(item, Violation) and item.content < 0]:
-            summary = summarize_violations(found)
-            pairs.add(summary.addresses, summary.contents)
+            pairs.add(*np.array([(item.address, item.position) for item in found]).T)
     return pairs
 
 
@@ -81,8 +80,8 @@ class _ExtentSet:
 
 
 class _ShardExporter:
-    def __init__(self, layout: Layout, invalid_contents: PairSet, stream: BinaryIO) -> None:
-        self._invalid_contents = invalid_contents
+    def __init__(self, layout: Layout, invalid_reads: PairSet, stream: BinaryIO) -> None:
+        self._invalid_reads = invalid_reads
         self._stream = stream
         self._texts = kernels.create_texts(layout)
         self._numbers = np.zeros(WRITER_LIMIT, np.int64)
@@ -98,17 +97,17 @@ class _ShardExporter:
         mask = np.zeros(len(records), np.bool_)
         count = kernels.select_first_occurrences(records, self._numbers, mask)
         is_complete = count == len(records)
+        kinds = records["kind"]
+        is_result = (kinds == RecordKind.READ_RESULT) | (kinds == RecordKind.READ_LATE)
+        indexes = np.flatnonzero(is_result & (records["content"] < 0))
+        is_reported = self._invalid_reads.select_present(
+            records["address"][indexes], self.position + indexes
+        )
+        kinds[indexes[~is_reported]] = RecordKind.READ_ABANDONED
         self.position += count
         records = np.compress(mask[:count], records[:count])
 
-        kinds = records["kind"]
-        is_invalid = (kinds == RecordKind.READ_RESULT) | (kinds == RecordKind.READ_LATE)
-        indexes = np.flatnonzero(is_invalid & (records["content"] < 0))
-        invalid = records[indexes]
-        is_reported = self._invalid_contents.select_present(invalid["address"], invalid["content"])
-        kinds[indexes[~is_reported]] = RecordKind.READ_ABANDONED
-
-        is_control = kinds >= RecordKind.PREFILL_INTENT
+        is_control = records["kind"] >= RecordKind.PREFILL_INTENT
         for part in np.split(records, np.flatnonzero(is_control[1:] != is_control[:-1]) + 1):
             if len(part) and part["kind"][0] >= RecordKind.PREFILL_INTENT:
                 self._apply_control_records(part)

@@ -2,9 +2,10 @@
 
 import numpy as np
 
+from stamphunt.history import pair_map
 from stamphunt.history.jit import kernel, subroutine
 from stamphunt.history.jsonl_parser import DEFECT_NAMES, NULL, TYPE_NAMES
-from stamphunt.history.pair_map import EMPTY, delete_slot, find_slot, insert_pair
+from stamphunt.history.pair_map import EMPTY
 from stamphunt.model.arrays import BoolArray, ByteArray, Int64Array, RecordArray
 from stamphunt.model.content import PREFILL_STAMP, SEQUENCE_BITS
 from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT, Layout
@@ -83,9 +84,9 @@ def _is_covered(bounds: Int64Array, address: int) -> bool:
 @subroutine
 def _mark_block(touched: Int64Array, address: int) -> bool:
     """Return whether the block was unmarked. One entry holds the bits of 32 blocks."""
-    slot = find_slot(touched, address >> 5, 0)
+    slot = pair_map.find_slot(touched, address >> 5, 0)
     bits, bit = max(touched[slot, 2], 0), 1 << (address & 31)
-    insert_pair(touched, slot, address >> 5, 0, bits | bit)
+    pair_map.insert_pair(touched, slot, address >> 5, 0, bits | bit)
     return not bits & bit
 
 
@@ -107,7 +108,7 @@ def expand_records(
         record = records[index]
         kind, operation, content = record["kind"], record["operation"], record["content"]
         for address in range(record["address"], record["address"] + record["count"]):
-            slot = find_slot(operations, operation, address)
+            slot = pair_map.find_slot(operations, operation, address)
             state = operations[slot, 2]
             first, second, value = -1, -1, operation
             if kind == RecordKind.WRITE_INTENT.value or kind == RecordKind.READ_BEGIN.value:
@@ -118,7 +119,7 @@ def expand_records(
                         )
                 is_read = kind == RecordKind.READ_BEGIN.value
                 first, value = (_READ + _INVOKE, NULL) if is_read else (_WRITE + _INVOKE, value)
-                insert_pair(
+                pair_map.insert_pair(
                     operations, slot, operation, address, OPEN_READ if is_read else OPEN_WRITE
                 )
             elif kind == RecordKind.WRITE_UNKNOWN.value:
@@ -126,7 +127,7 @@ def expand_records(
                     first, operations[slot, 2] = _WRITE + _INFO, UNKNOWN_WRITE
             else:
                 if state != EMPTY:
-                    delete_slot(operations, slot)
+                    pair_map.delete_slot(operations, slot)
                 if kind == RecordKind.WRITE_ACKNOWLEDGED.value:
                     first = _WRITE + _OK
                 elif kind == RecordKind.WRITE_REFUSED.value:

@@ -6,6 +6,7 @@ its invocation. A value that a read returns before any write of it gets a stamp 
 
 from enum import IntEnum
 
+from stamphunt.history import pair_map
 from stamphunt.history.jit import kernel, subroutine
 from stamphunt.history.jsonl_parser import (
     BLOCK,
@@ -24,7 +25,7 @@ from stamphunt.history.jsonl_parser import (
     VALUE,
     WRITE,
 )
-from stamphunt.history.pair_map import EMPTY, delete_slot, find_slot, insert_pair
+from stamphunt.history.pair_map import EMPTY
 from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.model.content import FIRST_CLIENT_WRITER, Defect, make_stamp
 from stamphunt.model.records import RecordKind
@@ -85,11 +86,13 @@ def convert_events(
         kind, line = events[index, TYPE], events[index, LINE]
         process, value = events[index, PROCESS], events[index, VALUE]
         is_write = events[index, FUNCTION] == WRITE
-        slot = find_slot(blocks, events[index, FILE], events[index, BLOCK])
+        slot = pair_map.find_slot(blocks, events[index, FILE], events[index, BLOCK])
         if blocks[slot, 2] == EMPTY:
-            insert_pair(blocks, slot, events[index, FILE], events[index, BLOCK], blocks[-1, 0])
+            pair_map.insert_pair(
+                blocks, slot, events[index, FILE], events[index, BLOCK], blocks[-1, 0]
+            )
         address = blocks[slot, 2]
-        open_slot = find_slot(open_operations, process, address)
+        open_slot = pair_map.find_slot(open_operations, process, address)
         opened = open_operations[open_slot, 2]
         is_open_write = opened != EMPTY and opened & 1 == 1
         sequence = values[opened >> 1, INVOKE_LINE] if is_open_write else opened >> 1
@@ -97,7 +100,7 @@ def convert_events(
         row = opened >> 1 if is_open_write else EMPTY
         is_open_value = is_write and is_open_write and value in (NULL, values[row, TOKEN])
         if (is_write or kind == OK) and not is_open_value:
-            slot = find_slot(value_rows, address, value)
+            slot = pair_map.find_slot(value_rows, address, value)
             row = value_rows[slot, 2]
         outcome = NEVER_WRITTEN if row == EMPTY else values[row, OUTCOME]
 
@@ -107,7 +110,7 @@ def convert_events(
             if opened != EMPTY:
                 problem = Problem.ALREADY_OPEN.value
             elif not is_write:
-                insert_pair(open_operations, open_slot, process, address, line << 1)
+                pair_map.insert_pair(open_operations, open_slot, process, address, line << 1)
                 first_kind, sequence = RecordKind.READ_BEGIN.value, line
             elif value == 0:
                 problem = Problem.ZERO_VALUE.value
@@ -116,8 +119,8 @@ def convert_events(
             else:
                 row = _add_value(values, cursor, value, process, line)
                 values[row, OUTCOME] = INVOKE
-                insert_pair(value_rows, slot, address, value, row)
-                insert_pair(open_operations, open_slot, process, address, row << 1 | 1)
+                pair_map.insert_pair(value_rows, slot, address, value, row)
+                pair_map.insert_pair(open_operations, open_slot, process, address, row << 1 | 1)
                 first_kind, sequence = RecordKind.WRITE_INTENT.value, line
         elif kind == FENCE:
             if outcome == NEVER_WRITTEN:
@@ -131,7 +134,7 @@ def convert_events(
             or (outcome == INFO and kind != INFO and values[row, WRITER_PROCESS] == process)
         ):
             if is_open_value:
-                delete_slot(open_operations, open_slot)
+                pair_map.delete_slot(open_operations, open_slot)
             if kind == OK:
                 first_kind = RecordKind.WRITE_ACKNOWLEDGED.value
             elif kind == FAIL:
@@ -145,7 +148,7 @@ def convert_events(
         elif is_write or is_open_write:
             problem = Problem.OTHER_OPERATION.value
         else:
-            delete_slot(open_operations, open_slot)
+            pair_map.delete_slot(open_operations, open_slot)
             if kind == FAIL:
                 first_kind = RecordKind.READ_FAILED.value
             elif kind == INFO:
@@ -154,7 +157,7 @@ def convert_events(
                 first_kind = RecordKind.READ_RESULT.value
                 if row == EMPTY and (value != 0 or events[index, DEFECT]):
                     row = _add_value(values, cursor, value, NULL, line)
-                    insert_pair(value_rows, slot, address, value, row)
+                    pair_map.insert_pair(value_rows, slot, address, value, row)
                 if events[index, DEFECT]:
                     content = -(values[row, INVOKE_LINE] << 3 | _INVALID_BYTES)
                 elif value != 0:

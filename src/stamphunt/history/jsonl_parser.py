@@ -7,8 +7,9 @@ heap: its first character (a quote for a string), its unescaped UTF-8 bytes, and
 
 import numpy as np
 
-from stamphunt.history.jit import kernel, subroutine
-from stamphunt.history.pair_map import EMPTY, find_slot, insert_pair
+from stamphunt.history import pair_map
+from stamphunt.history.jit import hash_word, kernel, subroutine
+from stamphunt.history.pair_map import EMPTY
 from stamphunt.model.arrays import ByteArray, Int64Array
 from stamphunt.model.content import Defect
 
@@ -211,10 +212,10 @@ def _intern_text(data: ByteArray, start: int, end: int, texts: Int64Array, heap:
     """`texts` maps (hash, collision number) to a heap offset. Its spare cell is the heap size."""
     digest = 0
     for index in range(start, end):
-        digest = (digest ^ _get_byte(data, index)) * 0x100000001B3
+        digest = hash_word(digest ^ _get_byte(data, index))
     collision_count = 0
     while True:
-        slot = find_slot(texts, digest, collision_count)
+        slot = pair_map.find_slot(texts, digest, collision_count)
         offset = int(texts[slot, 2])
         if offset == EMPTY:
             offset = texts[-1, 1]
@@ -222,7 +223,7 @@ def _intern_text(data: ByteArray, start: int, end: int, texts: Int64Array, heap:
                 heap[offset + index - start] = data[index]
             heap[offset + end - start] = TERMINATOR
             texts[-1, 1] += end - start + 1
-            insert_pair(texts, slot, digest, collision_count, offset)
+            pair_map.insert_pair(texts, slot, digest, collision_count, offset)
         length = 0
         while start + length < end and _get_byte(heap, offset + length) == data[start + length]:
             length += 1

@@ -1,6 +1,6 @@
 """All findings of a run: counted exactly, grouped by cause, and the first ones kept in detail."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -25,6 +25,8 @@ _MAX_DETAIL_BYTES = 256 << 20
 # A tenth of the room is reserved, so that one frequent cause cannot hide the others.
 _SHARED_FRACTION = 0.9
 _RESERVED_PER_CAUSE = 5
+
+_Cause = tuple[FindingKind, FindingSource, tuple[str, ...]]
 
 
 class BriefFindings(Struct):
@@ -57,13 +59,19 @@ def summarize_finding(finding: Finding) -> BriefFindings:
     )
 
 
+def _get_cause(brief: BriefFindings) -> _Cause:
+    return brief.kind, brief.source, tuple(sorted(brief.servers))
+
+
 class FindingLedger:
     """Two findings are equal if they agree in address, kind and content. The first one is kept."""
 
     def __init__(self, layout: Layout, waivers: Iterable[Waiver] = ()) -> None:
         self._waivers = {waiver.kind: waiver.reason for waiver in waivers}
         self._keys: dict[FindingKind, PairSet] = defaultdict(PairSet)
-        self._groups: dict[tuple[FindingKind, FindingSource, tuple[str, ...]], _Group] = {}
+        self._groups: dict[_Cause, _Group] = {}
+        self._admitted_count = 0
+        self._admitted_by_cause: Counter[_Cause] = Counter()
         # A finding holds the bytes found, and possibly other bytes of each replica.
         self._max_detailed = min(
             MAX_DETAILED_FINDINGS, _MAX_DETAIL_BYTES // (2 * layout.block_size + (16 << 10))
@@ -73,15 +81,29 @@ class FindingLedger:
         self.count = 0
         self.waived_count = 0
 
-    def add_finding(self, finding: Finding) -> bool:
+    def admit_finding(self, finding: Finding) -> bool:
+        """Reserve room for the detail of `finding`, and return whether there was any.
+
+        The writer of a journal admits findings before it appends them, and readers keep all that
+        it admitted. So which findings are detailed does not depend on the order of the shards.
+        """
+        cause = _get_cause(summarize_finding(finding))
+        group = self._groups.get(cause, _Group())
+        cause_count = max(self._admitted_by_cause[cause], group.detailed_count)
+        limit = self._max_detailed if cause_count < _RESERVED_PER_CAUSE else self._max_shared
+        if self._get_used_room() >= limit:
+            return False
+        self._admitted_count = self._get_used_room() + 1
+        self._admitted_by_cause[cause] = cause_count + 1
+        return True
+
+    def add_finding(self, finding: Finding, is_admitted: bool = False) -> bool:
         """Return whether `finding` is new. Without room for its detail, it is only counted."""
         brief = summarize_finding(finding)
         if not self.add_brief(brief):
             return False
-        group = self._groups[brief.kind, brief.source, tuple(sorted(brief.servers))]
-        is_reserved = group.detailed_count < _RESERVED_PER_CAUSE
-        if len(self.findings) < (self._max_detailed if is_reserved else self._max_shared):
-            group.detailed_count += 1
+        if (is_admitted or self.admit_finding(finding)) and len(self.findings) < self._max_detailed:
+            self._groups[_get_cause(brief)].detailed_count += 1
             self.findings.append(structs.replace(finding, waiver=self._waivers.get(finding.kind)))
         return True
 
@@ -89,8 +111,7 @@ class FindingLedger:
         """Return the number of new findings."""
         addresses = brief.addresses[self._get_keys(brief.kind).add(brief.addresses, brief.contents)]
         if len(addresses):
-            cause = brief.kind, brief.source, tuple(sorted(brief.servers))
-            group = self._groups.setdefault(cause, _Group())
+            group = self._groups.setdefault(_get_cause(brief), _Group())
             group.count += len(addresses)
             group.file_indexes.update(np.unique(addresses >> FILE_SHIFT).tolist())
             self.count += len(addresses)
@@ -114,12 +135,12 @@ class FindingLedger:
             and group_source == source
             and (not servers or group_servers == tuple(sorted(servers)))
         )
-        reserved = min(_RESERVED_PER_CAUSE - count, self._max_detailed - len(self.findings))
-        return max(self._max_shared - len(self.findings), reserved, 0)
+        reserved = min(_RESERVED_PER_CAUSE - count, self._max_detailed - self._get_used_room())
+        return max(self._max_shared - self._get_used_room(), reserved, 0)
 
     def has_shared_room(self) -> bool:
         """Return whether a finding of any cause would be kept in detail."""
-        return len(self.findings) < self._max_shared
+        return self._get_used_room() < self._max_shared
 
     def get_groups(self) -> list[FindingGroup]:
         """Return the groups, the largest first."""
@@ -149,6 +170,9 @@ class FindingLedger:
         with temporary_path.open("wb") as stream:
             stream.writelines(json.encode(item) + b"\n" for item in self.get_sorted_findings())
         temporary_path.replace(path)
+
+    def _get_used_room(self) -> int:
+        return max(self._admitted_count, len(self.findings))
 
     def _get_keys(self, kind: FindingKind) -> PairSet:
         """A stale read equals the lost write of the same content, unless only one is waived."""

@@ -12,7 +12,7 @@ import zstandard
 from msgspec import Struct
 
 from stamphunt.history.judge_types import Violation
-from stamphunt.history.ledger import BriefFindings, FindingLedger
+from stamphunt.history.ledger import BriefFindings, FindingLedger, summarize_finding
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.findings import Finding, FindingKind
 from stamphunt.model.records import (
@@ -35,9 +35,22 @@ class FindingNote(Struct, kw_only=True):
     # This note and the earlier ones account for the shard's violations before this position.
     handled_position: int = 0
 
+    def admit_findings(self, ledger: FindingLedger) -> None:
+        """Drop the findings that `ledger` has, and the detail of those that it has no room for."""
+        findings, self.findings = self.findings, []
+        for finding in findings:
+            brief = summarize_finding(finding)
+            if not ledger.select_new(brief.kind, brief.addresses, brief.contents).any():
+                # A reader needs it only to know that the violation was investigated.
+                self.brief += [brief] if finding.source == "read" else []
+            elif ledger.admit_finding(finding):
+                self.findings.append(finding)
+            else:
+                self.brief.append(brief)
+
     def add_to_ledger(self, ledger: FindingLedger) -> None:
         for finding in self.findings:
-            ledger.add_finding(finding)
+            ledger.add_finding(finding, is_admitted=True)
         for brief in self.brief:
             ledger.add_brief(brief)
 

@@ -32,7 +32,7 @@ def reserve_entries(table: Int64Array, count: int) -> Int64Array:
 
 @subroutine
 def _get_home_slot(table: Int64Array, first: int, second: int) -> int:
-    return int(hash_word(hash_word(first) + second)) & len(table) - 2
+    return int(hash_word(hash_word(first) ^ second)) & len(table) - 2
 
 
 @subroutine

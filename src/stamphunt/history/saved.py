@@ -187,7 +187,7 @@ def _merge_notes(ledger: FindingLedger, events: EventLog, is_same_contract: bool
                 if finding is None:
                     ledger.add_brief(brief)
                 elif len(brief.addresses):
-                    ledger.add_finding(finding)
+                    ledger.add_finding(finding, is_admitted=True)
     return noted
 
 
