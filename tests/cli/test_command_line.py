@@ -6,9 +6,9 @@ import subprocess
 import sys
 
 import pytest
-from stamphunt.filestore.bugs import DEFAULT_PROBABILITIES
 
 from stamphunt.cli.scenarios import list_shipped_scenarios, resolve_scenario
+from stamphunt.filestore.bugs import DEFAULT_PROBABILITIES
 from tests.support.command_line import run_stamphunt
 from tests.support.reports import HOSTILE_TEXT, make_layout, make_verdict, write_run
 

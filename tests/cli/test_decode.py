@@ -79,5 +79,5 @@ def test_offset_and_length_select_a_range(tmp_path, is_piped):
     options = ("--offset", "4KiB", "--length", "4096")
     result = run_stamphunt("decode", source, *options, input=data, text=False)
     assert [line.split() for line in result.stdout.decode().splitlines()[1:]] == [
-        ["4096", "4096", "7:41", "of", LAYOUT.get_path(3), "at", "byte", "20480"]
+        ["4096", "4096", "write", "7:41", "of", LAYOUT.get_path(3), "at", "byte", "20480"]
     ]

@@ -19,7 +19,7 @@ from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.findings import Stamp
 from stamphunt.model.scenario import Size
 from stamphunt.model.toml_file import convert_argument
-from stamphunt.report.finding_text import format_stamp
+from stamphunt.report.finding_text import describe_stamp
 from stamphunt.stamp.blocks import describe_sectors
 
 CHUNK_SIZE = 1 << 20
@@ -141,6 +141,6 @@ def _describe_ranges(ranges: Iterable[DecodedRange]) -> Iterator[str]:
             yield f"{'Start':>14} {'Length':>12}  Content"
         content: str = item.state
         if item.state == "stamped":
-            stamp = format_stamp(Stamp(item.writer or 0, item.sequence or 0))
+            stamp = describe_stamp(Stamp(item.writer or 0, item.sequence or 0))
             content = f"{stamp} of {item.file} at byte {item.offset}"
         yield f"{item.start:>14} {item.length:>12}  {content}"

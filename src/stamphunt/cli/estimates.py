@@ -14,6 +14,7 @@ _PROCESS_MEMORY = 12 * MIB
 _MAX_HISTORY_NODE_MEMORY = 1024 * MIB
 _INDEX_BYTES_PER_BLOCK = 64
 _HISTORY_COPY_COUNT = 4  # three in the journal, and one in the output directory
+_WRITE_AHEAD_LOG_SIZE = 32 * MIB  # per history node
 _STARTUP_SECONDS = 3.0
 _DISK_BYTES_PER_SECOND = 200 * MIB
 _UNTHROTTLED_BLOCK_WRITES_PER_SECOND = 20_000
@@ -58,6 +59,7 @@ def compute_estimates(scenario: Scenario, server_count: int, contract: Contract)
     disk_seconds = disk_bytes / _DISK_BYTES_PER_SECOND
     heal_window = max([contract.heal_window, *(item.heal_window or 0 for item in scenario.faults)])
     fixed_seconds = _STARTUP_SECONDS + scenario.duration + heal_window
+    history_bytes = record_count * RECORD_SIZE * _HISTORY_COPY_COUNT + index_bytes
     history_memory = min(index_bytes, _MAX_HISTORY_NODE_MEMORY * scenario.checker.node_count)
     return Estimates(
         process_count=process_count,
@@ -65,7 +67,9 @@ def compute_estimates(scenario: Scenario, server_count: int, contract: Contract)
         is_unthrottled=not workload.block_writes_per_second,
         fault_count=count_scheduled_faults(scenario),
         memory_bytes=round(_SHARED_MEMORY + process_count * _PROCESS_MEMORY + history_memory),
-        history_disk_bytes=round(record_count * RECORD_SIZE * _HISTORY_COPY_COUNT + index_bytes),
+        history_disk_bytes=round(
+            history_bytes + _WRITE_AHEAD_LOG_SIZE * scenario.checker.node_count
+        ),
         store_disk_bytes=round(store_bytes),
         load_seconds=scenario.duration,
         heal_window_seconds=heal_window,
@@ -100,7 +104,7 @@ def describe_estimates(estimates: Estimates) -> list[str]:
         "Processes": f"{estimates.process_count:,}",
         "Memory": format_size(estimates.memory_bytes),
         "History disk": f"{format_size(estimates.history_disk_bytes)} before compression",
-        "Store disk": f"{format_size(estimates.store_disk_bytes)} with all replicas",
+        "Store disk": f"{format_size(estimates.store_disk_bytes)} of replicas, without the store's own logs",
         "Time": f"{format_duration(estimates.seconds_on_one_machine)} on one machine, "
         f"{format_duration(estimates.seconds_on_cluster)} with one disk per server",
         "": f"(load {format_duration(estimates.load_seconds)}, heal window "

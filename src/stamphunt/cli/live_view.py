@@ -10,7 +10,7 @@ from rich.panel import Panel
 from rich.table import Table
 from rich.text import Text
 
-from stamphunt.model.units import format_duration
+from stamphunt.model.units import format_duration, format_size
 from stamphunt.model.verdict import Sample, Verdict
 from stamphunt.report.printable import make_printable
 from stamphunt.report.verdict_text import (
@@ -83,6 +83,7 @@ def render_status(status: Verdict, samples: Sequence[Sample]) -> RenderableType:
     add_rows("Writes", [describe_writes(counts)])
     add_rows("Reads", [f"{counts.block_reads_judged:,} judged"])
     audit = (
+        f"{format_size(sum(status.coverage.audited_bytes_by_server.values()))} read; "
         f"{counts.replica_blocks_verified:,} replica blocks verified, "
         f"{counts.replica_blocks_pending:,} pending"
     )

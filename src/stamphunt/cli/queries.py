@@ -41,7 +41,7 @@ def describe_explanation(explanation: BlockExplanation) -> list[str]:
         "",
     ]
     if not explanation.operations:
-        return [*lines, "No client has written or read this block."]
+        return [*lines, "No client has written or read this block since the prefill began."]
     return [
         *lines,
         "Latest operations, as [begin, end] journal positions; 7:41 is request 41 of writer 7:",

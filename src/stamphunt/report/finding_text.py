@@ -15,7 +15,7 @@ from stamphunt.report.verdict_text import SOURCE_NAMES, describe_fault, join_lim
 
 KIND_MEANINGS = {
     FindingKind.LOST_WRITE: "Older content or zeros after an acknowledged write.",
-    FindingKind.STALE_READ: "A read returned older content, but the replicas are right.",
+    FindingKind.STALE_READ: "A read returned older content, although the newer content is stored.",
     FindingKind.REVERTED_WRITE: "Content that a read had returned was replaced by older content.",
     FindingKind.TORN_BLOCK: "The block mixes sectors of different writes.",
     FindingKind.MISDIRECTED_BLOCK: "Data that was written to another offset or file.",
@@ -41,9 +41,13 @@ def format_stamp(stamp: Stamp) -> str:
     return names.get(stamp.writer, f"{stamp.writer}:{stamp.sequence}")
 
 
+def describe_stamp(stamp: Stamp) -> str:
+    return ("write " if stamp.writer > PREFILL_WRITER else "") + format_stamp(stamp)
+
+
 def format_stamps(stamps: Sequence[Stamp]) -> str:
     choice = "one of " if len(stamps) > 1 else ""
-    return choice + join_limited([format_stamp(stamp) for stamp in stamps], _MAX_STAMPS)
+    return choice + join_limited([describe_stamp(stamp) for stamp in stamps], _MAX_STAMPS)
 
 
 def get_stamp(source: SectorRun | Operation) -> Stamp:
@@ -55,9 +59,7 @@ def describe_sector_run(run: SectorRun) -> str:
     sectors = f"sectors {run.first_sector}-{last_sector}"
     if run.sector_count == 1:
         sectors = f"sector {run.first_sector}"
-    content = "corrupt bytes" if run.state == "corrupt" else format_stamp(get_stamp(run))
-    if (run.writer or 0) > PREFILL_WRITER:
-        content = f"write {content}"
+    content = "corrupt bytes" if run.state == "corrupt" else describe_stamp(get_stamp(run))
     if run.state in ("misdirected", "foreign"):
         content += f" of {run.file} at byte {run.offset} ({run.state})"
     return f"{content} in {sectors}"
