@@ -46,8 +46,9 @@ def run_fio(paths: list[Path], *options: str) -> tuple[float, float]:
 
 
 def read_plainly(paths: list[Path]) -> float:
+    """Return the seconds of the better of two request sizes."""
     options = "--rw=read", "--direct=1", "--ioengine=libaio", f"--iodepth={2 * QUEUE_DEPTH}"
-    return run_fio(paths, *options)[0]
+    return min(run_fio(paths, *options, f"--bs={size}")[0] for size in ("1m", "8m"))
 
 
 def create_replica(directory: Path, size: int) -> Layout:
