@@ -104,7 +104,7 @@ def describe_estimates(estimates: Estimates) -> list[str]:
         "Processes": f"{estimates.process_count:,}",
         "Memory": format_size(estimates.memory_bytes),
         "History disk": f"{format_size(estimates.history_disk_bytes)} before compression",
-        "Store disk": f"{format_size(estimates.store_disk_bytes)} of replicas, without the store's own logs",
+        "Store disk": f"{format_size(estimates.store_disk_bytes)} of replica files",
         "Time": f"{format_duration(estimates.seconds_on_one_machine)} on one machine, "
         f"{format_duration(estimates.seconds_on_cluster)} with one disk per server",
         "": f"(load {format_duration(estimates.load_seconds)}, heal window "
