@@ -11,7 +11,14 @@ from stamphunt.model.errors import ConfigurationError
 
 
 def make_event(kind, function, process, value, file="f0", block=12):
-    return dict(type=kind, f=function, process=process, file=file, block=block, value=value)
+    return {
+        "type": kind,
+        "f": function,
+        "process": process,
+        "file": file,
+        "block": block,
+        "value": value,
+    }
 
 
 def make_write(value, outcome="ok", process=1, **location):

@@ -21,7 +21,7 @@ _HASH_MULTIPLIER = np.uint64(0x2545F4914F6CDD1D)
 _intrinsic = cast(Callable[[Any], Any], intrinsic)
 
 
-def kernel(function: Function) -> Function:
+def kernel(function: Function, releases_gil: bool = False) -> Function:
     """Compile a function that Python calls, and cache it on disk.
 
     Numba invalidates its cache only if the function's own file changes. So the cached name gets a
@@ -34,7 +34,14 @@ def kernel(function: Function) -> Function:
     }
     checksum = zlib.crc32(b"".join(Path(path).read_bytes() for path in sorted(paths)))
     function.__qualname__ += f"_{checksum:08x}"
-    return cast(Function, cast(Any, njit)(cache=True, no_cfunc_wrapper=True)(function))
+    return cast(
+        Function, cast(Any, njit)(cache=True, no_cfunc_wrapper=True, nogil=releases_gil)(function)
+    )
+
+
+def concurrent_kernel(function: Function) -> Function:
+    """Like `kernel`, but other threads run meanwhile."""
+    return kernel(function, releases_gil=True)
 
 
 def subroutine(function: Function) -> Function:

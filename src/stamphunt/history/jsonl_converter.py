@@ -7,7 +7,7 @@ its invocation. A value that a read returns before any write of it gets a stamp 
 from enum import IntEnum
 
 from stamphunt.history import pair_map
-from stamphunt.history.jit import kernel, subroutine
+from stamphunt.history.jit import concurrent_kernel, subroutine
 from stamphunt.history.jsonl_parser import (
     BLOCK,
     DEFECT,
@@ -65,7 +65,7 @@ def _add_value(values: Int64Array, cursor: Int64Array, token: int, process: int,
     return row
 
 
-@kernel
+@concurrent_kernel
 def convert_events(
     events: Int64Array,
     blocks: Int64Array,

@@ -8,7 +8,7 @@ heap: its first character (a quote for a string), its unescaped UTF-8 bytes, and
 import numpy as np
 
 from stamphunt.history import pair_map
-from stamphunt.history.jit import hash_word, kernel, subroutine
+from stamphunt.history.jit import concurrent_kernel, hash_word, subroutine
 from stamphunt.history.pair_map import EMPTY
 from stamphunt.model.arrays import ByteArray, Int64Array
 from stamphunt.model.content import Defect
@@ -269,13 +269,13 @@ def _validate_event(events: Int64Array, row: int) -> bool:
     return bool(is_value_valid and events[row, FILE] > _INVALID and block >= 0 and not block & 1)
 
 
-@kernel
+@concurrent_kernel
 def parse_lines(
     data: ByteArray, line: int, events: Int64Array, texts: Int64Array, heap: ByteArray
-) -> tuple[int, int]:
+) -> tuple[int, int, bool]:
     """Parse whole lines, numbered from `line` and followed by PADDING. `data` is overwritten.
 
-    Return the number of events, and the number of the first invalid line, or 0.
+    Return the number of events, the number of the next line, and whether that line is invalid.
     """
     index, row = 0, 0
     while index < len(data) - len(PADDING):
@@ -291,7 +291,7 @@ def parse_lines(
                 separator = _COMMA
                 start, key = _scan_key(data, _skip_spaces(data, index + 1))
                 if start < 0:
-                    return row, line
+                    return row, line, True
                 column = -1
                 for candidate in range(len(_KEYS)):
                     if key == _KEYS[candidate]:
@@ -311,18 +311,18 @@ def parse_lines(
                     index = _skip_value(data, start)
                     token = NULL if byte == ord("n") else _INVALID
                 if index < 0:
-                    return row, line
+                    return row, line, True
                 if is_token and token == _INVALID and end >= 0:
                     token = _intern_text(data, start, end, texts, heap)
                 if column >= 0:
                     events[row, column] = token
                 index = _skip_spaces(data, index)
             if _get_byte(data, index) != _CLOSE_BRACE or not _validate_event(events, row):
-                return row, line
+                return row, line, True
             index = _skip_spaces(data, index + 1)
             if _get_byte(data, index) != _NEWLINE:
-                return row, line
+                return row, line, True
             row += 1
         index += 1
         line += 1
-    return row, 0
+    return row, line, False

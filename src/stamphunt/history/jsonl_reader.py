@@ -3,8 +3,9 @@
 import codecs
 import json
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import BinaryIO, NoReturn
+from typing import NoReturn
 
 import numpy as np
 
@@ -16,6 +17,8 @@ from stamphunt.model.errors import ConfigurationError
 
 MAX_LINE_BYTES = 1 << 20
 _MIN_EVENT_BYTES = 32
+_MIN_MEMBER_BYTES = 8
+_UTF16_MARKS = codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE
 _MAX_SHOWN_CHARACTERS = 80
 _MAX_INTEGER_DIGITS = 4000  # Python refuses to convert much longer ones
 
@@ -30,6 +33,8 @@ def _reject_constant(name: str) -> NoReturn:
 
 
 def _describe_invalid_line(line: bytes) -> str:
+    if len(line) >= MAX_LINE_BYTES:
+        return f"the line is longer than {MAX_LINE_BYTES} bytes"
     try:
         text = line.decode("utf-8-sig").rstrip("\r")
         event = json.loads(text, parse_constant=_reject_constant)
@@ -76,6 +81,18 @@ def _describe_invalid_line(line: bytes) -> str:
     return f"a value is nested deeper than {parser.MAX_DEPTH} levels"
 
 
+def _find_parsable_end(chunk: bytes) -> int:
+    """Return the offset of the first line that is oversized or not UTF-8, or else the length."""
+    if len(chunk) > MAX_LINE_BYTES and b"\n" not in chunk[:MAX_LINE_BYTES]:
+        return 0
+    try:
+        if not chunk.isascii():
+            chunk.decode()
+    except UnicodeDecodeError as error:
+        return chunk.rfind(b"\n", 0, error.start) + 1
+    return len(chunk)
+
+
 class EventReader:
     def __init__(self, path: Path) -> None:
         self._path = path
@@ -97,54 +114,54 @@ class EventReader:
         return int(text) if len(text) <= _MAX_INTEGER_DIGITS else text
 
     def read_events(self) -> Iterator[Int64Array]:
-        """Yield arrays with one row per event. Raises ConfigurationError at an invalid line."""
+        """Yield arrays with one row per event. Raises ConfigurationError at an invalid line.
+
+        While the caller works on one array, another thread parses the next chunk.
+        """
+        line = 1
+        events = np.empty((0, parser.COLUMN_COUNT), np.int64)
+        with ThreadPoolExecutor(1) as executor:
+            for chunk in self._read_chunks():
+                end = _find_parsable_end(chunk)
+                buffer = np.frombuffer(bytearray().join((chunk[:end], parser.PADDING)), np.uint8)
+                rows = self._reserve_memory(len(buffer))
+                parsing = executor.submit(
+                    parser.parse_lines, buffer, line, rows, self._texts, self._heap
+                )
+                yield events
+                count, next_line, is_invalid = parsing.result()
+                events = rows[:count]
+                if is_invalid or end < len(chunk):
+                    yield events
+                    text = chunk.split(b"\n")[next_line - line]
+                    raise self.create_error(next_line, _describe_invalid_line(text))
+                line = next_line
+        yield events
+
+    def _read_chunks(self) -> Iterator[bytes]:
+        """Yield whole lines, each with its newline. An oversized line is cut and yielded alone."""
         try:
             with self._path.open("rb") as stream:
-                yield from self._parse_stream(stream)
+                if (start := stream.peek(2)[:2]) in _UTF16_MARKS or b"\0" in start:
+                    raise self.create_error(1, "the file is UTF-16 or binary; save it as UTF-8")
+                while chunk := stream.read(MAX_LINE_BYTES):
+                    start_of_last = chunk.rfind(b"\n") + 1
+                    last = chunk[start_of_last:] + stream.readline(MAX_LINE_BYTES + 1)
+                    if len(last) > MAX_LINE_BYTES:
+                        yield chunk[:start_of_last]
+                        yield last[: MAX_LINE_BYTES + 1]
+                        return
+                    ending = b"" if last.endswith(b"\n") else b"\n"
+                    yield b"".join((memoryview(chunk)[:start_of_last], last, ending))
         except OSError as error:
             raise ConfigurationError(f"cannot read {self._path}: {error.strerror}") from error
 
-    def _parse_stream(self, stream: BinaryIO) -> Iterator[Int64Array]:
-        line, remainder = 1, b""
-        data = stream.read(MAX_LINE_BYTES)
-        if data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) or b"\0" in data[:2]:
-            raise self.create_error(1, "the file is UTF-16 or binary; save it as UTF-8")
-        while data:
-            if len(remainder) + (data.find(b"\n") + 1 or len(data)) > MAX_LINE_BYTES:
-                raise self.create_error(line, f"the line is longer than {MAX_LINE_BYTES} bytes")
-            end = data.rfind(b"\n") + 1
-            if end:
-                buffer = bytearray().join((remainder, memoryview(data)[:end], parser.PADDING))
-                line_count = data.count(b"\n")
-                events, invalid_line = self._parse_buffer(buffer, line, line_count)
-                yield events
-                if invalid_line:
-                    text = (remainder + data).split(b"\n")[invalid_line - line]
-                    raise self.create_error(invalid_line, _describe_invalid_line(text))
-                line, remainder = line + line_count, b""
-            remainder += data[end:]
-            data = stream.read(MAX_LINE_BYTES) or (b"\n" if remainder else b"")
-
-    def _parse_buffer(
-        self, buffer: bytearray, line: int, line_count: int
-    ) -> tuple[Int64Array, int]:
-        undecodable_line = 0
-        if not buffer.isascii():
-            try:
-                buffer.decode()
-            except UnicodeDecodeError as error:
-                undecodable_line = line + buffer.count(b"\n", 0, error.start)
-                buffer[buffer.rfind(b"\n", 0, error.start) + 1 :] = parser.PADDING
-        # Repeated keys can make more texts than four per line, but a member has at least 8 bytes.
-        self._texts = reserve_entries(self._texts, len(buffer) // 8)
+    def _reserve_memory(self, byte_count: int) -> Int64Array:
+        """Make room for the texts of a chunk, and return an array with room for its events."""
+        self._texts = reserve_entries(self._texts, byte_count // _MIN_MEMBER_BYTES)
         heap_size = int(self._texts[-1, 1])
-        if heap_size + len(buffer) > len(self._heap):
-            heap = np.empty(2 * (heap_size + len(buffer)), np.uint8)
+        if heap_size + byte_count > len(self._heap):
+            heap = np.empty(2 * (heap_size + byte_count), np.uint8)
             heap[:heap_size] = self._heap[:heap_size]
             self._heap = heap
-        row_count = min(line_count, len(buffer) // _MIN_EVENT_BYTES) + 1
-        events = np.empty((row_count, parser.COLUMN_COUNT), np.int64)
-        count, invalid_line = parser.parse_lines(
-            np.frombuffer(buffer, np.uint8), line, events, self._texts, self._heap
-        )
-        return events[:count], invalid_line or undecodable_line
+        return np.empty((byte_count // _MIN_EVENT_BYTES + 1, parser.COLUMN_COUNT), np.int64)
