@@ -95,6 +95,27 @@ async def test_restarted_agent_runs_the_undoing_hooks(tmp_path):
     assert read_calls(tmp_path) == "pause resume heal"
 
 
+async def test_exit_names_a_server_that_is_still_faulted(tmp_path, capsys):
+    config = write_config(tmp_path, "[servers.1]\nrestart = 'false'")
+    async with start_fault_rig(create_fault_spec(FOREVER), tmp_path, config, False) as rig:
+        await rig.wait_for_event(0)
+    assert "server 1 is still faulted: hook restart" in capsys.readouterr().err
+
+
+async def test_partition_of_a_cluster_machine_records_all_of_its_servers(tmp_path, monkeypatch):
+    monkeypatch.setattr("stamphunt.faults.schedule.is_local_run", lambda _: False)
+    hook = "'echo $STAMPHUNT_ROLE $STAMPHUNT_DIRECTION >> calls-$STAMPHUNT_INDEX'"
+    config = write_config(tmp_path, f"[network]\npartition = {hook}\nreconnect = {hook}")
+    spec = create_fault_spec(BRIEF | {"action": "partition", "direction": "inbound"})
+    async with start_fault_rig(spec, tmp_path, config, True, 1) as rig:
+        await rig.wait_for_event(0)
+        await rig.injector.wait_until_idle()
+        events = rig.timeline.get_events()
+    assert sorted(event.index for event in events) == [0, 1, 2]
+    assert all(event.confirmed and event.end_seconds for event in events)
+    assert read_calls(tmp_path) == "server inbound server inbound"
+
+
 async def test_timeout_kills_the_process_group_of_a_command(tmp_path):
     with pytest.raises(FaultError, match="did not exit within 2 s: started"):
         command = "sleep 600 & echo $! > pid; echo started; wait"

@@ -15,6 +15,7 @@ from stamphunt.faults.protocol import FaultError, FaultOrder
 from stamphunt.faults.validation import check_faults, needs_volatile_disk
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.run import Endpoint
+from stamphunt.runtime.disk import sync_directory
 from tests.support.faults import create_fault_spec, start_fault_rig
 from tests.support.namespaces import enter_namespaces, mount_tmpfs
 from tests.support.nodes import wait_until
@@ -63,10 +64,12 @@ async def test_loop_disk_fills_up_loses_unsynced_writes_and_is_remounted(request
         await rig.wait_for_event(1)
         assert is_full(directory) and not is_full(tmp_path / "nodes" / "server-1")
         (directory / "large").unlink()
-        await wait_until(lambda: is_full(directory))
+        sync_directory(directory)  # ext4 frees the blocks at the commit
+        await wait_until(lambda: os.statvfs(directory).f_bavail == 0)
+        assert is_full(directory)
         rig.elapsed_seconds = 3
         assert (await rig.wait_for_end(2)).error == ""
-        await wait_until(lambda: is_full(directory))
+        assert is_full(directory)
 
         await rig.executor.close()
         assert not list(directory.iterdir())

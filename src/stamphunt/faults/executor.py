@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import logging
 import math
+import sys
 from dataclasses import dataclass, field
 
 from msgspec import DecodeError, Struct, json, structs
@@ -96,6 +97,10 @@ class FaultExecutor:
         ):
             if error is not None:
                 logger.error("cleanup failed: %s", error)
+        for record in (fault.record for fault in self._faults.values()):
+            if record.status.state == "stuck":  # the user has to repair the node
+                node = f"{record.order.settings.role} {record.order.index}"
+                print(f"warning: {node} is still faulted: {record.status.error}", file=sys.stderr)
 
     async def _recover_machine(self) -> None:
         for error in await asyncio.gather(
