@@ -33,7 +33,7 @@ have passed that run; the tree that the history expects caught it.
 
 ## Hung calls and power loss
 
-One run each on GlusterFS 10.3, on a shared machine. With one brick stopped for 90 s, no write
-completed for over a minute. The run went on, every late write ended as acknowledged, 108 block reads
+One run each on GlusterFS 10.3, on a shared machine. With one brick stopped for 90 s, the writes
+hung until the mounts gave up on it. The run went on, every late write ended as acknowledged, 108 block reads
 were abandoned, and the verdict was `pass`. With all three bricks' file systems shut down under load,
 623 block writes were `unknown`, and the verdict was `pass`.
