@@ -39,7 +39,12 @@ def compare_with_oracle(history, consistency):
         if not oracle.apply_row(position, row):
             assert violations == []
         elif kind != RecordKind.READ_RESULT:
-            assert violations or operation in reported
+            if kind == RecordKind.WRITE_REFUSED:
+                assert violations or operation in reported
+            else:  # the finding names the older content that a read returned after the fence
+                assert violations or FindingKind.LOST_WRITE in map(
+                    reported.get, [read.stamp for read in oracle.reads]
+                )
             break  # no legal history remains to continue from
         else:
             assert violations or content in reported

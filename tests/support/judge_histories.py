@@ -1,7 +1,7 @@
 """Build journal records for the judge, by hand or at random."""
 
 import random
-from collections import Counter
+from collections import Counter, defaultdict
 
 import numpy as np
 
@@ -174,7 +174,7 @@ class RandomHistory(History):
 class SimulatedStore:
     """A linearizable store, except that a share of results is a recent stamp or a wrong outcome.
 
-    With `shows_unacknowledged`, a read may return any write that can still land. That is regular.
+    With `shows_unacknowledged`, a read may return a newer write before it lands. That is regular.
     """
 
     def __init__(self, rng, error_rate=0.0, shows_unacknowledged=False):
@@ -184,6 +184,7 @@ class SimulatedStore:
         self._blocks, self._results = {}, {}
         self._waiting = {}  # (operation, address) -> is_write
         self._shown = set()
+        self._last_executed = defaultdict(lambda: -1)  # the largest index in _issued
 
     def begin_operation(self, operation, is_write, addresses):
         self._blocks[operation] = addresses
@@ -231,17 +232,15 @@ class SimulatedStore:
         operation, address = key
         if self._waiting.pop(key):
             # Once it is visible, a write is ordered before every write that begins later.
-            issued = self._issued[address]
-            current = self._contents.get(address, 0)
-            is_overwritten = current and issued.index(current) > issued.index(operation)
-            if not (key in self._shown and is_overwritten):
+            index = self._issued[address].index(operation)
+            if key not in self._shown or index > self._last_executed[address]:
                 self._contents[address] = operation
+            self._last_executed[address] = max(index, self._last_executed[address])
             self._results[key] = operation
             return
         result = self._contents.get(address, 0)
         if self._shows_unacknowledged and self._rng.random() < 0.5:
-            issued = self._issued.get(address, [])
-            newer = issued[issued.index(result) + 1 :] if result else issued
+            newer = self._issued.get(address, [])[self._last_executed[address] + 1 :]
             acknowledgeable = [stamp for stamp in newer if (stamp, address) in self._waiting]
             if acknowledgeable:
                 result = self._rng.choice(acknowledgeable)

@@ -46,7 +46,7 @@ def concurrent_kernel(function: Function) -> Function:
 
 def subroutine(function: Function) -> Function:
     """Compile a function that only compiled code calls. It must not allocate arrays."""
-    decorate = cast(Any, register_jitable)(no_cfunc_wrapper=True, _nrt=False)
+    decorate = cast(Any, register_jitable)(no_cfunc_wrapper=True, _nrt=False, forceinline=True)
     return cast(Function, decorate(function))
 
 

@@ -30,12 +30,14 @@ DIRTY = 512  # the address is in the dirty list
 
 ROW_WIDTH = 3
 STORED_FIELDS = (h.KEY, h.BEGIN, h.LAST_BEGIN, h.APPLIED, h.ORDERED)
-PREFETCH_DISTANCE = 16
+PREFETCH_DISTANCE = 24
 
 
 @subroutine
 def prefetch_slot(slots: Words, address: int) -> None:
-    prefetch_word(slots, ((hash_word(address) & slots[SLOT_MASK]) + 1) * SLOT_SIZE)
+    slot = ((hash_word(address) & slots[SLOT_MASK]) + 1) * SLOT_SIZE
+    prefetch_word(slots, slot)
+    prefetch_word(slots, slot + 2 * SLOT_SIZE)
 
 
 @subroutine

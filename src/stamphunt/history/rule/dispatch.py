@@ -3,7 +3,7 @@
 `apply_records` stops before each rare case that needs Python, with the block's state unchanged.
 """
 
-from stamphunt.history.jit import Words, get_words, kernel, subroutine
+from stamphunt.history.jit import Words, get_words, kernel, prefetch_word, subroutine
 from stamphunt.history.rule import cache, versions
 from stamphunt.history.rule import heap as h
 from stamphunt.model.arrays import Int64Array, RecordArray
@@ -44,6 +44,9 @@ _NUMBER_MASK = (1 << 32) - 1
 # A record as int64 words. The last word is `number | count << 32 | kind << 48`.
 _ADDRESS, _CONTENT, _OPERATION, _DETAILS = range(4)
 _RECORD_WORDS = 4
+
+_MIN_PREFETCH_NODES = 2048  # a smaller heap stays in the processor's cache
+_STAGE_WORDS = 4 * _RECORD_WORDS
 
 MAX_RECORD_BLOCKS = (1 << 16) - 1
 
@@ -171,6 +174,65 @@ def _apply_read(
     return FINISHED
 
 
+@subroutine
+def _prefetch_node(heap: Words, node: int) -> None:
+    prefetch_word(heap, node)
+    prefetch_word(heap, node + 8)
+    prefetch_word(heap, node + 16)
+    prefetch_word(heap, node + h.OPERATION_SIZE - 1)
+
+
+@subroutine
+def _get_bucket(heap: Words, records: Words, record: int) -> int:
+    """Return the bucket of the record's version or read."""
+    is_read = records[record + _DETAILS] >> 48 & 0xFF >= _READ_BEGIN
+    return h.get_bucket(heap, records[record + _OPERATION] ^ -is_read, records[record + _ADDRESS])
+
+
+@subroutine
+def _get_active_block(slots: Words, address: int) -> int:
+    slot = cache.find_slot(slots, address)
+    is_active = slots[slot + cache.SLOT_FLAGS] & cache.ACTIVE > 0
+    block: int = slots[slot + cache.SLOT_VALUE] * is_active
+    return block
+
+
+@subroutine
+def _prefetch_records(heap: Words, slots: Words, records: Words, record: int) -> None:
+    """Prefetch for three later records. Each stage follows the links that the previous one loaded.
+
+    A wrong guess, such as node 0 or another node of the bucket, only wastes a load.
+    """
+    record += 3 * _STAGE_WORDS
+    address = records[record + _ADDRESS]
+    prefetch_word(heap, _get_bucket(heap, records, record))
+    prefetch_word(heap, h.get_bucket(heap, records[record + _CONTENT], address))
+    stamp = slots[cache.find_slot(slots, address) + cache.SLOT_VALUE]
+    prefetch_word(heap, h.get_bucket(heap, stamp, address))
+
+    record -= _STAGE_WORDS
+    address = records[record + _ADDRESS]
+    _prefetch_node(heap, heap[_get_bucket(heap, records, record)])
+    _prefetch_node(heap, heap[h.get_bucket(heap, records[record + _CONTENT], address)])
+    _prefetch_node(heap, _get_active_block(slots, address))
+
+    record -= _STAGE_WORDS
+    address = records[record + _ADDRESS]
+    node = heap[_get_bucket(heap, records, record)]
+    if node:
+        prefetch_word(heap, heap[node + h.CHAIN])
+        prefetch_word(heap, heap[node + h.WRITER_LINK + h.PREVIOUS])
+        prefetch_word(heap, heap[node + h.WRITER_LINK + h.NEXT])
+        prefetch_word(heap, heap[node + h.BLOCK_LINK + h.PREVIOUS])
+        prefetch_word(heap, heap[node + h.BLOCK_LINK + h.NEXT])
+        _prefetch_node(heap, heap[node + h.ANCHOR])
+    block = _get_active_block(slots, address)
+    if block:
+        _prefetch_node(heap, heap[block + h.APPLIED_LIST + h.NEXT] - h.BLOCK_LINK)
+        prefetch_word(heap, heap[block + h.APPLIED_LIST + h.PREVIOUS])
+        prefetch_word(heap, heap[block + h.READ_LIST + h.NEXT])
+
+
 @kernel
 def apply_records(
     heap_array: Int64Array,
@@ -188,6 +250,8 @@ def apply_records(
         record = index * _RECORD_WORDS
         if index + cache.PREFETCH_DISTANCE < len(record_array):
             cache.prefetch_slot(slots, records[record + cache.PREFETCH_DISTANCE * _RECORD_WORDS])
+            if heap[h.NODE_COUNT] > _MIN_PREFETCH_NODES:
+                _prefetch_records(heap, slots, records, record)
         heap[h.NOW] = position + index
         content, operation = records[record + _CONTENT], records[record + _OPERATION]
         details = records[record + _DETAILS]

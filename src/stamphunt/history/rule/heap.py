@@ -5,7 +5,9 @@ none. The array holds no machine address, so it can be copied to grow it or to c
 change to this layout requires a new `index.files.FORMAT_VERSION`.
 """
 
-from stamphunt.history.jit import Words, get_words, hash_word, kernel, subroutine
+import numpy as np
+
+from stamphunt.history.jit import Words, get_words, kernel, subroutine
 from stamphunt.model.arrays import Int64Array
 
 NEVER = 1 << 62  # an unset position
@@ -41,7 +43,9 @@ INITIAL_FLAGS = INITIAL | ACKNOWLEDGED | OBSERVED
     READS_ABANDONED,
     FLAG_COUNTS,  # for each combination of flags, the number of versions that have it
 ) = range(16)
-HEADER_SIZE = FLAG_COUNTS + FLAG_COMBINATIONS
+WRITER_CACHE = FLAG_COUNTS + FLAG_COMBINATIONS  # writer nodes, by the low bits of their IDs
+WRITER_CACHE_SIZE = 4096
+HEADER_SIZE = WRITER_CACHE + WRITER_CACHE_SIZE
 
 # A link is two words. Lists are circular, and the owner's link is the sentinel.
 PREVIOUS, NEXT = 0, 1
@@ -95,6 +99,8 @@ WRITER_SIZE = 11
 # Columns of the rows from `take_tombstones`.
 TOMBSTONE_FIELDS = (ADDRESS, KEY, FLAGS, LAST_BEGIN, EXPIRY, SUCCESSOR)
 
+_KEY_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+
 
 @subroutine
 def clear_list(heap: Words, sentinel: int) -> None:
@@ -139,14 +145,16 @@ def push_node(heap: Words, head: int, node: int) -> None:
 
 
 @subroutine
-def _get_bucket(heap: Words, key: int, address: int) -> int:
-    bucket: int = heap[BUCKETS] + (hash_word(key ^ hash_word(address)) & heap[BUCKET_MASK])
+def get_bucket(heap: Words, key: int, address: int) -> int:
+    mixed = np.uint64(key) * _KEY_MULTIPLIER + np.uint64(address)
+    mixed = (mixed ^ mixed >> np.uint64(32)) * _KEY_MULTIPLIER
+    bucket: int = heap[BUCKETS] + (np.int64(mixed >> np.uint64(32)) & heap[BUCKET_MASK])
     return bucket
 
 
 @subroutine
 def find_node(heap: Words, key: int, address: int) -> int:
-    node: int = heap[_get_bucket(heap, key, address)]
+    node: int = heap[get_bucket(heap, key, address)]
     while node and (heap[node + KEY] != key or heap[node + ADDRESS] != address):
         node = heap[node + CHAIN]
     return node
@@ -156,13 +164,13 @@ def find_node(heap: Words, key: int, address: int) -> int:
 def add_node(heap: Words, node: int, key: int, address: int) -> None:
     heap[node + KEY] = key
     heap[node + ADDRESS] = address
-    push_node(heap, _get_bucket(heap, key, address), node)
+    push_node(heap, get_bucket(heap, key, address), node)
     heap[NODE_COUNT] += 1
 
 
 @subroutine
 def remove_node(heap: Words, node: int) -> None:
-    reference = _get_bucket(heap, heap[node + KEY], heap[node + ADDRESS])
+    reference = get_bucket(heap, heap[node + KEY], heap[node + ADDRESS])
     while heap[reference] != node:
         reference = heap[reference] + CHAIN
     heap[reference] = heap[node + CHAIN]
@@ -172,6 +180,10 @@ def remove_node(heap: Words, node: int) -> None:
 @subroutine
 def get_writer(heap: Words, writer_id: int) -> int:
     """Return the writer's node, creating it if necessary."""
+    entry = WRITER_CACHE + (writer_id & WRITER_CACHE_SIZE - 1)
+    writer: int = heap[entry]
+    if writer and heap[writer + KEY] == writer_id:
+        return writer
     writer = find_node(heap, writer_id, WRITER_ADDRESS)
     if not writer:
         writer = heap[TOP]  # words above TOP are zero
@@ -181,6 +193,7 @@ def get_writer(heap: Words, writer_id: int) -> int:
         clear_list(heap, writer + UNKNOWN_LIST)
         heap[writer + NEXT_WRITER] = heap[WRITERS]
         heap[WRITERS] = writer
+    heap[entry] = writer
     return writer
 
 
@@ -201,7 +214,7 @@ def resize_buckets(heap_array: Int64Array, bucket_count: int) -> None:
         while heap[bucket]:
             node = heap[bucket]
             heap[bucket] = heap[node + CHAIN]
-            push_node(heap, _get_bucket(heap, heap[node + KEY], heap[node + ADDRESS]), node)
+            push_node(heap, get_bucket(heap, heap[node + KEY], heap[node + ADDRESS]), node)
 
 
 @kernel

@@ -139,7 +139,7 @@ class JudgeState:
 
     def compute_counts(self) -> JudgeCounts:
         heap = self.heap
-        counts = heap[h.FLAG_COUNTS : h.HEADER_SIZE]
+        counts = heap[h.FLAG_COUNTS : h.FLAG_COUNTS + h.FLAG_COMBINATIONS]
         flags = np.arange(h.FLAG_COMBINATIONS)
 
         def count_versions(outcome: int, required: int = 0, forbidden: int = 0) -> int:
@@ -181,6 +181,9 @@ class JudgeState:
 
 def _create_slots(entry_count: int) -> Int64Array:
     slot_count = max(_MIN_TABLE_SIZE, 1 << int(entry_count / _MAX_LOAD_FACTOR).bit_length())
-    slots = np.zeros((1 + slot_count, cache.SLOT_SIZE), np.int64)
+    words = np.zeros((2 + slot_count) * cache.SLOT_SIZE, np.int64)
+    # Align the slots, so that none of them spans two cache lines.
+    start = -words.ctypes.data // words.itemsize % cache.SLOT_SIZE
+    slots = words[start : start + (1 + slot_count) * cache.SLOT_SIZE].reshape(-1, cache.SLOT_SIZE)
     slots[0, cache.SLOT_MASK] = slot_count - 1
     return slots
