@@ -159,7 +159,7 @@ def draw_addresses(random, layout, shard, count, is_skewed):
 def generate_load(addresses, first_window):
     """Return a legal history of 5,000 writers for one shard, four records per address.
 
-    In each window, WINDOW_WRITES concurrent writes are followed by concurrent reads of their blocks.
+    In each window, WINDOW_WRITES concurrent writes precede concurrent reads of their blocks.
     """
     addresses = addresses.reshape(-1, WINDOW_WRITES)
     turns, groups = np.divmod(first_window + np.arange(len(addresses))[:, None], WRITER_GROUP_COUNT)

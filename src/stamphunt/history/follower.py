@@ -66,11 +66,16 @@ class ShardFollower:
         self._required_position = 0
         self._caught_up_at = time.monotonic()
         self._read_started_at: float | None = None
+        self._pending_since: float | None = None  # commit time of the oldest unjudged record
         self.state: ShardState | None = None
         self.committed_position = -1  # unknown
-        self.lag_seconds = 0.0
         self.judged_record_count = 0  # by this process
         self.used_at = time.monotonic()
+
+    @property
+    def lag_seconds(self) -> float:
+        since = self._pending_since
+        return 0.0 if since is None else time.monotonic() - since
 
     async def run(self) -> None:
         delay = 0.05
@@ -206,18 +211,18 @@ class ShardFollower:
                 is_behind = end < chunk.committed_position
                 if is_behind:
                     reading = asyncio.create_task(self._read_chunk(end, 0.0))
-                self.lag_seconds = 0.0
+                self.committed_position = chunk.committed_position
                 if len(chunk.records):
-                    self.lag_seconds = chunk.age_seconds or received_at - self._caught_up_at
+                    backlog_seconds = received_at - self._caught_up_at if is_behind else 0.0
+                    self._pending_since = received_at - (chunk.age_seconds or backlog_seconds)
                     await state.apply_records(chunk.records)
                     self.judged_record_count += len(chunk.records)
                     if not is_replaying:
-                        lag = self.lag_seconds + time.monotonic() - received_at
-                        state.lag_histogram[get_bucket(lag)] += len(chunk.records)
-                self.committed_position = chunk.committed_position
+                        state.lag_histogram[get_bucket(self.lag_seconds)] += len(chunk.records)
                 self._notify_waiters()
                 if not is_behind:
                     is_replaying, self._caught_up_at = False, time.monotonic()
+                    self._pending_since = None
                     if self._required_position <= end and 0 < len(chunk.records) < _CHUNK_RECORDS:
                         self._demand.clear()
                         with contextlib.suppress(TimeoutError):

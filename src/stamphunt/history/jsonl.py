@@ -58,7 +58,7 @@ _PROBLEM_MESSAGES = {
         'keys "f" and "value" are "{f}" and {value}, which do not match the operation that '
         "process {process} invoked on {block} at line {line}"
     ),
-    Problem.UNKNOWN_FENCE: 'key "value" is {value}, but no write of it to {block} precedes the fence',
+    Problem.UNKNOWN_FENCE: 'key "value" is {value}, but no write of it to {block} comes earlier',
 }
 
 

@@ -136,6 +136,19 @@ def _pack_letters(data: ByteArray, start: int, end: int) -> int:
 
 
 @subroutine
+def _scan_word(data: ByteArray, index: int) -> tuple[int, int]:
+    """Return the index after the string at `index` (or -1), and its code."""
+    end, word = index + 1, 0
+    while 97 <= _get_byte(data, end) <= 122:
+        word = (word & (1 << 55) - 1) << 5 | _get_byte(data, end) - 96
+        end += 1
+    if _get_byte(data, index) == _QUOTE and _get_byte(data, end) == _QUOTE and end - index <= 13:
+        return end + 1, word
+    after, end = _scan_string(data, index)
+    return after, _pack_letters(data, index + 1, end)
+
+
+@subroutine
 def _scan_number(data: ByteArray, index: int) -> tuple[int, bool]:
     """Return the index after the number (or -1), and whether it is an integer."""
     start = index + (_get_byte(data, index) == _MINUS)
@@ -157,13 +170,13 @@ def _scan_number(data: ByteArray, index: int) -> tuple[int, bool]:
 @subroutine
 def _scan_key(data: ByteArray, index: int) -> tuple[int, int]:
     """Return the index of the member's value (or -1), and the code of its key."""
-    after, end = _scan_string(data, index)
+    after, word = _scan_word(data, index)
     if after < 0:
         return -1, 0
     after = _skip_spaces(data, after)
     if _get_byte(data, after) != _COLON:
         return -1, 0
-    return _skip_spaces(data, after + 1), _pack_letters(data, index + 1, end)
+    return _skip_spaces(data, after + 1), word
 
 
 @subroutine
@@ -211,8 +224,11 @@ def _skip_value(data: ByteArray, index: int) -> int:
 def _intern_text(data: ByteArray, start: int, end: int, texts: Int64Array, heap: ByteArray) -> int:
     """`texts` maps (hash, collision number) to a heap offset. Its spare cell is the heap size."""
     digest = 0
-    for index in range(start, end):
-        digest = hash_word(digest ^ _get_byte(data, index))
+    for word_start in range(start, end, 7):
+        word = 0
+        for index in range(word_start, min(word_start + 7, end)):
+            word = word << 8 | _get_byte(data, index)
+        digest = hash_word(digest ^ word)
     collision_count = 0
     while True:
         slot = pair_map.find_slot(texts, digest, collision_count)
@@ -299,10 +315,10 @@ def parse_lines(
                 byte = _get_byte(data, start)
                 is_token = PROCESS <= column <= VALUE
                 token, end = _INVALID, -1
-                if byte == _QUOTE:
+                if byte == _QUOTE and is_token:
                     index, end = _scan_string(data, start)
-                    if not is_token and index >= 0:
-                        token = _pack_letters(data, start + 1, end)
+                elif byte == _QUOTE:
+                    index, token = _scan_word(data, start)
                 elif byte <= _ZERO + 9:
                     index, is_integer = _scan_number(data, start)
                     if is_integer and is_token:

@@ -17,7 +17,7 @@ from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.model.layout import Layout
 from stamphunt.model.records import RECORD_DTYPE
 
-_BUFFER_ENTRIES = 1 << 23
+_BUFFER_ENTRIES = 1 << 22
 _SORTED_PIECE_ENTRIES = 1 << 16
 _FILL_RECORDS = 1 << 16
 

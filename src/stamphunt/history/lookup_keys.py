@@ -11,8 +11,9 @@ first page of its run. The classes are:
 Keys are truncated to 44 bits. A collision makes a lookup read a page that it then finds useless.
 """
 
-from numba import njit
+import numpy as np
 
+from stamphunt.history.jit import concurrent_kernel, hash_word, subroutine
 from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.model.content import SEQUENCE_BITS
 from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT
@@ -27,6 +28,7 @@ STAMP_CLASS = 5
 WRITER_CLASS = 6
 BLOCK_KEY_MASK = (1 << 40) - 1
 
+_RECENT_ENTRIES = 1 << 13
 _WRITE_INTENT = RecordKind.WRITE_INTENT.value
 _WRITE_FENCED = RecordKind.WRITE_FENCED.value
 _READ_LATE = RecordKind.READ_LATE.value
@@ -34,25 +36,33 @@ _WRITER_CLOSED = RecordKind.WRITER_CLOSED.value
 _WRITER_FENCED = RecordKind.WRITER_FENCED.value
 
 
+@subroutine
 def compute_block_key(address: int, file_blocks: int) -> int:
     return ((address >> FILE_SHIFT) * file_blocks + (address & BLOCK_MASK)) & BLOCK_KEY_MASK
 
 
+@subroutine
 def compute_stamp_key(stamp: int) -> int:
     return (stamp >> SEQUENCE_BITS & 0xFFFF) << 28 | stamp & 0xFFFFFFF
 
 
-_compute_block_key = njit(inline="always")(compute_block_key)
-_compute_stamp_key = njit(inline="always")(compute_stamp_key)
+@subroutine
+def _add_entry(entries: Int64Array, count: int, recent: Int64Array, entry: int) -> int:
+    """Return 0 for a repetition of a recent entry, which is most outcomes, and otherwise 1."""
+    slot = hash_word(entry >> 1) % _RECENT_ENTRIES
+    is_new = recent[slot] != entry >> 1
+    recent[slot], entries[count] = entry >> 1, entry
+    return int(is_new)
 
 
-@njit(cache=True, nogil=True)
+@concurrent_kernel
 def fill_entries(records: RecordArray, offset: int, file_blocks: int, entries: Int64Array) -> int:
     """Store at most two entries per record, and return their number.
 
     `offset` is the position of `records[0]`, relative to the first page of the run.
     """
     entry_count = 0
+    recent = np.full(_RECENT_ENTRIES, -1, np.int64)
     for index in range(len(records)):
         record = records[index]
         kind = record["kind"]
@@ -64,15 +74,15 @@ def fill_entries(records: RecordArray, offset: int, file_blocks: int, entries: I
                 while length > 15:
                     length >>= 4
                     key_class += 1
-            key = _compute_block_key(record["address"], file_blocks) << 4 | length
-            entries[entry_count] = key_class << CLASS_SHIFT | key << KEY_SHIFT | page
-            # Stored unconditionally: the kinds alternate at random, so a branch would mispredict.
-            key = _compute_stamp_key(record["operation"])
-            is_intent = kind == _WRITE_INTENT
-            entries[entry_count + 1] = (
-                STAMP_CLASS << CLASS_SHIFT | key << KEY_SHIFT | page | is_intent
-            )
-            entry_count += 1 + (kind <= _WRITE_FENCED)
+            key = compute_block_key(record["address"], file_blocks) << 4 | length
+            entry = key_class << CLASS_SHIFT | key << KEY_SHIFT | page
+            entry_count += _add_entry(entries, entry_count, recent, entry)
+            if kind <= _WRITE_FENCED:
+                key = compute_stamp_key(record["operation"])
+                entry = STAMP_CLASS << CLASS_SHIFT | key << KEY_SHIFT | page
+                entry_count += _add_entry(
+                    entries, entry_count, recent, entry | (kind == _WRITE_INTENT)
+                )
         elif kind in (_WRITER_CLOSED, _WRITER_FENCED):
             key = record["content"] & BLOCK_KEY_MASK
             entries[entry_count] = WRITER_CLASS << CLASS_SHIFT | key << KEY_SHIFT | page
@@ -80,7 +90,7 @@ def fill_entries(records: RecordArray, offset: int, file_blocks: int, entries: I
     return entry_count
 
 
-@njit(cache=True, nogil=True)
+@concurrent_kernel
 def remove_duplicates(entries: Int64Array) -> int:
     """Keep the last of the sorted entries of each key and page. Return how many remain."""
     count = 0

@@ -46,7 +46,7 @@ __all__ = [
 
 
 def resolve_address(layout: Layout, file: str, block: int) -> int:
-    """`file` is a path as in a finding, possibly under a mount point, or a name like `f3` or `3`."""
+    """`file` is a path as in a finding, possibly under a mount point, or `f3` or `3`."""
     match = re.fullmatch(rf"(?:(?:.*/)?{layout.directory}/)?f?([0-9]{{1,9}})", file)
     if match is None or int(match[1]) >= layout.file_count:
         raise ConfigurationError(

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import time
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -19,8 +20,11 @@ from stamphunt.model.arrays import RecordArray
 from stamphunt.model.histogram import create_histogram
 from stamphunt.model.run import RunSpec
 
-# Requests are served between slices, so a slice bounds their latency.
-_SLICE_RECORDS = 8192
+# Requests are served between slices, so a slice bounds their latency. A violation costs as much
+# as hundreds of legal blocks, so the size follows the time that the last slice took.
+_SLICE_SECONDS = 0.002
+_MIN_SLICE_BLOCKS = 256
+_MAX_SLICE_BLOCKS = 8192
 
 _Method = TypeVar("_Method", bound=Callable[..., object])
 
@@ -81,6 +85,7 @@ class ShardState:
         self._store = store
         self._index_thread = ThreadPoolExecutor(1, f"index-{shard}")
         self._indexing: asyncio.Future[None] | None = None
+        self._slice_blocks = _MAX_SLICE_BLOCKS
         self._checkpoint_lock = asyncio.Lock()
         self._judge_files = dict(checkpoint.judge_files) if checkpoint else {}
         self._exported_files: list[StoredFile] = []
@@ -100,15 +105,18 @@ class ShardState:
         if self._indexing is not None:
             await self._indexing
         self._indexing = self._run_lookup(self.index.add_records, self.judge.position, records)
-        for start in range(0, len(records), _SLICE_RECORDS):
+        totals = np.cumsum(records["count"], dtype=np.int64)
+        start = 0
+        while start < len(records):
             if start:
                 await asyncio.sleep(0)
-            events = self.judge.apply(records[start : start + _SLICE_RECORDS])
-            try:
-                self.events.append(events)
-            except OSError as error:
-                self.judge.failure = error  # its position is past events that were not kept
-                raise
+            end = int(totals.searchsorted(totals[start] + self._slice_blocks, "right"))
+            started_at = time.monotonic()
+            self._apply_slice(records[start:end])
+            is_slow = time.monotonic() - started_at > _SLICE_SECONDS
+            size = self._slice_blocks // 2 if is_slow else self._slice_blocks * 5 // 4
+            self._slice_blocks = min(max(size, _MIN_SLICE_BLOCKS), _MAX_SLICE_BLOCKS)
+            start = end
 
     def create_finder(
         self, read_records: Callable[[int, int], Awaitable[RecordArray]]
@@ -165,6 +173,14 @@ class ShardState:
 
     async def close(self) -> None:
         await asyncio.to_thread(self._index_thread.shutdown)
+
+    def _apply_slice(self, records: RecordArray) -> None:
+        events = self.judge.apply(records)
+        try:
+            self.events.append(events)
+        except OSError as error:
+            self.judge.failure = error  # its position is past events that were not kept
+            raise
 
     def _run_lookup(self, function: Callable[..., Any], *arguments: object) -> asyncio.Future[Any]:
         try:
