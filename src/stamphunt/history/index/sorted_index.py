@@ -17,7 +17,7 @@ from stamphunt.model.arrays import Int64Array
 
 MERGE_FAN_IN = 4
 MERGE_STEP_ROWS = 1 << 17
-SEGMENT_ROWS = 1 << 21
+SEGMENT_ROWS = 1 << 20
 MAX_UNSAVED_ROWS = 1 << 15  # a smaller segment stays in memory until a checkpoint
 
 

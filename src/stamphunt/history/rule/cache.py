@@ -191,14 +191,14 @@ def store_rows(
 def move_slots(
     heap_array: Int64Array, source_array: Int64Array, slot_array: Int64Array, should_evict: bool
 ) -> None:
-    """Copy the slots in `source_array`, except for idle blocks if `should_evict`."""
+    """Copy the slots in `source_array`. With `should_evict`, free idle active blocks instead."""
     heap, source, slots = get_words(heap_array), get_words(source_array), get_words(slot_array)
     for index in range(len(source_array)):
         old = index * SLOT_SIZE
         block = source[old + SLOT_VALUE] if source[old + SLOT_FLAGS] & ACTIVE else 0
-        if not source[old + SLOT_KEY] or (should_evict and not block):
+        if not source[old + SLOT_KEY]:
             continue
-        if should_evict and versions.is_block_idle(heap, block):
+        if should_evict and block and versions.is_block_idle(heap, block):
             versions.free_block(heap, block)
             continue
         slot = find_slot(slots, source[old + SLOT_KEY] - 1)

@@ -23,9 +23,10 @@ def find_used_blocks(state: JudgeState, records: RecordArray) -> Int64Array:
     """
     covered = ExtentSet()
     covered.add(records["address"], records["content"])
+    active = np.zeros(0, np.int64)
     if state.slots[0, cache.ENTRY_COUNT]:
         state.evict_blocks()
-    active = state.get_active_slots()[:, cache.SLOT_KEY] - 1
+        active = state.get_active_slots()[:, cache.SLOT_KEY] - 1
     written = state.blocks.scan_keys(covered.starts, covered.ends, 0, h.NEVER)
     return np.union1d(active[covered.contains(active)], written)
 

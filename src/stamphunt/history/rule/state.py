@@ -16,6 +16,7 @@ from stamphunt.model.content import PREFILL_STAMP, ZEROS
 
 _MIN_TABLE_SIZE = 64
 _MAX_LOAD_FACTOR = 0.7
+_BUCKETS_PER_NODE = 8  # prefetching reaches only the first node of a bucket
 _TOMBSTONE_BATCH = 4096
 # One record can create, for each block, the block, its base version, an open prefill, a restored
 # version and the operation itself.
@@ -52,7 +53,7 @@ class JudgeState:
             self.evict_blocks()
         required_count = int(self.slots[0, cache.ENTRY_COUNT]) + len(addresses)
         if required_count > _MAX_LOAD_FACTOR * (len(self.slots) - 1):
-            self.replace_slots(self.slots[1:], _create_slots(required_count), should_evict=False)
+            self._replace_slots(self.slots[1:], required_count)
         missing = np.empty(len(addresses), np.int64)
         missing = missing[: cache.add_addresses(self.slots, addresses, missing)]
         if len(missing) and (self.prefill_begun or self.blocks.run_count):
@@ -66,8 +67,8 @@ class JudgeState:
     def reserve_nodes(self, record_count: int, block_count: int) -> None:
         """Grow the heap, so that applying that many records and blocks cannot overflow it."""
         node_count = int(self.heap[h.NODE_COUNT]) + block_count // 4
-        if 2 * node_count > self.heap[h.BUCKET_MASK]:
-            bucket_count = 2 << node_count.bit_length()
+        if _BUCKETS_PER_NODE * node_count > self.heap[h.BUCKET_MASK]:
+            bucket_count = _BUCKETS_PER_NODE << node_count.bit_length()
             if bucket_count > self.heap[h.BUCKET_MASK] + 1:
                 self._reserve_heap(bucket_count)
                 h.resize_buckets(self.heap, bucket_count)
@@ -84,12 +85,14 @@ class JudgeState:
     def evict_blocks(self) -> None:
         """Remove every idle block from the cache."""
         self.flush_blocks()
-        slots = _create_slots(int(self.slots[0, cache.ENTRY_COUNT]))
-        self.replace_slots(self.slots[1:], slots, should_evict=True)
-        self._retained_count = int(slots[0, cache.ENTRY_COUNT])
+        active_slots = self.get_active_slots()
+        self.slots[1:] = self.slots[0, cache.ENTRY_COUNT] = 0
+        cache.move_slots(self.heap, active_slots, self.slots, True)
+        self._retained_count = int(self.slots[0, cache.ENTRY_COUNT])
 
-    def replace_slots(self, source: Int64Array, slots: Int64Array, should_evict: bool) -> None:
-        cache.move_slots(self.heap, source, slots, should_evict)
+    def _replace_slots(self, source: Int64Array, entry_count: int) -> None:
+        slots = _create_slots(entry_count)
+        cache.move_slots(self.heap, source, slots, False)
         dirty_count = slots[0, cache.DIRTY_COUNT] = self.slots[0, cache.DIRTY_COUNT]
         dirty = np.empty(len(slots), np.int64)
         dirty[:dirty_count] = self.dirty[:dirty_count]
@@ -97,12 +100,12 @@ class JudgeState:
 
     def get_active_slots(self) -> Int64Array:
         slots = self.slots[1:]
-        active: Int64Array = slots[slots[:, cache.SLOT_FLAGS] & cache.ACTIVE != 0]
+        active: Int64Array = slots[np.flatnonzero(slots[:, cache.SLOT_FLAGS] & cache.ACTIVE)]
         return active
 
     def restore_memory(self, heap: Int64Array, active_slots: Int64Array) -> None:
         self.heap = heap
-        self.replace_slots(active_slots, _create_slots(len(active_slots)), should_evict=False)
+        self._replace_slots(active_slots, len(active_slots))
 
     def flush_tombstones(self) -> None:
         while self.heap[h.TOMBSTONES]:
