@@ -27,11 +27,7 @@ def test_every_action_on_every_role_ends_with_pass(tmp_path):
         for role, offset in (("server", 0), ("checker", 0.5), ("client", 1), ("coordinator", 2))
     ]
     with Run(tmp_path) as run:
-        # Reads that wait out the faults are judged, however slow the machine, and not abandoned.
-        workload = {"operation_timeout": "60s"}
-        run.start_scenario(
-            {"duration": "20s", "disk_faults": "real", "workload": workload, "faults": faults}
-        )
+        run.start_scenario({"duration": "20s", "disk_faults": "real", "faults": faults})
         verdict = run.wait_for_verdict("pass")
     planned = [event for event in verdict["faults"] if event["planned"]]
     assert sorted((event["action"], event["role"]) for event in planned) == sorted(

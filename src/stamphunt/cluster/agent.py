@@ -15,6 +15,7 @@ import uvloop
 from stamphunt.cluster import protocol
 from stamphunt.cluster.entry_points import configure_logging, run_process, start_listening
 from stamphunt.cluster.machine import MachineRun
+from stamphunt.cluster.metadata_probe import MetadataProbe
 from stamphunt.cluster.processes import METADATA_PROCESS, Process, get_machine_index, list_processes
 from stamphunt.cluster.spawner import Spawner
 from stamphunt.cluster.supervisor import Supervisor
@@ -81,13 +82,15 @@ async def _serve_run(
     supervisor = Supervisor(context, processes, spawners)
     has_services = bool(load_adapter(run.spec.scenario.target.adapter).services)
     executor = FaultExecutor(context, host_config, supervisor, has_services)
-    _register_handlers(context, supervisor, processes)
+    probe = MetadataProbe(context.metadata)
+    _register_handlers(context, supervisor, probe, processes)
 
     async def run_processes() -> None:
         await executor.start()
         start_listening(context)
-        await supervisor.start(processes)
-        await asyncio.Event().wait()
+        has_servers = any(item.is_service and item.role == "server" for item in processes.values())
+        monitoring = probe.run() if run.cluster and has_servers else asyncio.Event().wait()
+        await asyncio.gather(supervisor.start(processes), monitoring)
 
     stop_requested = asyncio.Event()
     for number in STOP_SIGNALS:
@@ -112,19 +115,24 @@ async def _serve_run(
 
 
 def _register_handlers(
-    context: NodeContext, supervisor: Supervisor, processes: dict[str, Process]
+    context: NodeContext,
+    supervisor: Supervisor,
+    probe: MetadataProbe,
+    processes: dict[str, Process],
 ) -> None:
     incarnation = secrets.token_hex(8)
     adapter = load_adapter(context.spec.scenario.target.adapter)
     read_injections = cache(lambda: adapter.read_injections(context.safe_directory))
     load_names = [name for name, item in processes.items() if item.kind in ("client", "relay")]
+
+    def create_report(*_: object) -> protocol.AgentReport:
+        crashes = supervisor.get_crashes()
+        if outages := probe.get_outages():
+            crashes[METADATA_PROCESS] = outages
+        return protocol.AgentReport(incarnation, crashes, supervisor.configuration_error)
+
     register = context.network.register
-    register(
-        protocol.GET_REPORT,
-        lambda *_: protocol.AgentReport(
-            incarnation, supervisor.get_crashes(), supervisor.configuration_error
-        ),
-    )
+    register(protocol.GET_REPORT, create_report)
     register(protocol.GET_CPU_USAGE, lambda *_: supervisor.get_cpu_usage())
     register(protocol.SELECT_DEAD_WRITERS, lambda ids, _: supervisor.select_dead_writers(ids))
     register(protocol.STOP_CLIENTS, lambda *_: supervisor.retire(load_names))

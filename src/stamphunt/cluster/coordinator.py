@@ -25,6 +25,7 @@ from stamphunt.model.timeline import FaultEvent
 from stamphunt.model.verdict import RunPhase
 from stamphunt.runtime.context import NodeContext
 from stamphunt.targets.control import TargetControl
+from stamphunt.targets.registry import load_adapter
 from stamphunt.transport.method import RemoteError
 from stamphunt.workload.controller import LoadController
 from stamphunt.workload.prefill import run_prefill
@@ -126,7 +127,10 @@ class Coordinator:
 
     async def _verify_store(self) -> None:
         await self._enter_phase("drain")
-        await self._audit_store()
+        # A store that stamphunt runs has just been restarted, and gets a heal window for that.
+        has_audit = "final_audit" in (await load_state(self._context.metadata)).phase_begin_seconds
+        has_services = bool(load_adapter(self._spec.scenario.target.adapter).services)
+        await self._audit_store(is_settled=has_audit and not has_services)
 
     async def _qualify_store(self) -> None:
         async with _run_in_background(self._injector.run(), self._collector.run()):
@@ -180,7 +184,7 @@ class Coordinator:
             await controller.drain(scenario.workload.operation_timeout + _DRAIN_MARGIN_SECONDS)
             await self._publisher.record_load(controller)
 
-    async def _audit_store(self) -> None:
+    async def _audit_store(self, is_settled: bool = False) -> None:
         await self._enter_phase("heal_window")
 
         async def follow_audit() -> None:
@@ -191,7 +195,7 @@ class Coordinator:
                 await self._inject_faults("final_audit")
 
         await self._injector.wait_until_idle()
-        audit = asyncio.ensure_future(self._auditor.run_final())
+        audit = asyncio.ensure_future(self._auditor.run_final(is_settled))
         await asyncio.sleep(0)
         async with _run_in_background(follow_audit()):
             await audit

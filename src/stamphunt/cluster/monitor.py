@@ -5,7 +5,7 @@ import contextlib
 from typing import NoReturn
 
 from stamphunt.cluster import protocol
-from stamphunt.cluster.processes import Process, get_machine_index, list_processes
+from stamphunt.cluster.processes import METADATA_PROCESS, Process, get_machine_index, list_processes
 from stamphunt.cluster.protocol import AgentReport, CpuUsage
 from stamphunt.faults.timeline import Timeline
 from stamphunt.model.errors import ConfigurationError
@@ -31,12 +31,18 @@ class MachineMonitor:
             self._processes[process.name] = process
             machine_index = get_machine_index(context.spec, process)
             self._nodes[machine_index].add((process.role, process.node_index))
+        self._own_servers = {
+            (process.role, process.node_index)
+            for process in self._processes.values()
+            if process.is_service and process.role == "server"
+        }
         self._reports: dict[int, AgentReport] = {}
         self._locks = [asyncio.Lock() for _ in self._machine_indexes]
         self._open_events: dict[_Node, str] = {
             (event.role, event.index): event.id
             for event in timeline.get_events()
-            if event.action in ("crash", "unreachable") and event.end_seconds is None
+            if event.action in ("crash", "unreachable", "metadata_outage")
+            and event.end_seconds is None
             if event.role != "metadata"
         }
         self.errors: dict[int, str] = dict.fromkeys(self._machine_indexes, "not contacted yet")
@@ -65,8 +71,8 @@ class MachineMonitor:
                 for index, text in self.errors.items()
             ),
             *(
-                f"{name} exited unexpectedly {crash.count} time(s): {crash.error}"
-                for report in self._reports.values()
+                f"{name} on {names[index]} failed {crash.count} time(s): {crash.error}"
+                for index, report in self._reports.items()
                 for name, crash in report.crashes.items()
             ),
         ]
@@ -133,22 +139,25 @@ class MachineMonitor:
             self.errors.pop(index, None)
             previous = self._reports.get(index) or AgentReport(report.incarnation, {}, "")
             self._reports[index] = report
-            crashed: set[_Node] = set()
-            down: set[_Node] = set()
+            affected: set[_Node] = set()
+            if previous.incarnation != report.incarnation or not report.incarnation:
+                affected |= self._nodes[index]
+                await self._begin_events("crash", affected)
             for name, crash in report.crashes.items():
-                process = self._processes.get(name)
-                if process is None or process.kind == "scanner":
-                    continue
                 earlier = previous.crashes.get(name)
-                if crash.is_down:
-                    down.add((process.role, process.node_index))
-                if earlier is None or earlier.count != crash.count:
-                    crashed.add((process.role, process.node_index))
-            if previous.incarnation != report.incarnation:
-                crashed = self._nodes[index]
-            await self._begin_events("crash", crashed)
-            for node in (self._nodes[index] & self._open_events.keys()) - down - crashed:
+                if crash.is_down or earlier is None or earlier.count != crash.count:
+                    nodes = self._get_dependent_nodes(index, name)
+                    affected |= nodes
+                    action = "metadata_outage" if name == METADATA_PROCESS else "crash"
+                    await self._begin_events(action, nodes)
+            for node in (self._nodes[index] & self._open_events.keys()) - affected:
                 await self._timeline.end_event(self._open_events.pop(node))
+
+    def _get_dependent_nodes(self, machine_index: int, process_name: str) -> set[_Node]:
+        if process_name == METADATA_PROCESS:
+            return self._nodes[machine_index] & self._own_servers
+        process = self._processes[process_name]
+        return set() if process.kind == "scanner" else {(process.role, process.node_index)}
 
     async def _begin_events(self, action: str, nodes: set[_Node]) -> None:
         for role, index in sorted(nodes - self._open_events.keys()):

@@ -29,6 +29,7 @@ from stamphunt.targets.registry import load_adapter
 logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_SECONDS = 1.0
+_RETRY_DELAY_SECONDS = 5.0
 
 
 def run_node(
@@ -107,11 +108,11 @@ def _run_machine(run: MachineRun, config: HostConfig, is_running: bool) -> None:
         run.directory.mkdir(parents=True, exist_ok=True)
         if is_running and not run.is_verify:
             check_faults(run.spec, run.index, config, has_services)
+        with lock_run_directory(run.directory):
+            run_agent(run, config, _wait_forever, ROLES if is_running else ["checker"])
     except (ConfigurationError, OSError) as error:
         logger.error("%s", error)
         asyncio.run(_report_error(run, str(error)))
-    with lock_run_directory(run.directory):
-        run_agent(run, config, _wait_forever, ROLES if is_running else ["checker"])
 
 
 async def _wait_forever() -> None:
@@ -119,8 +120,11 @@ async def _wait_forever() -> None:
 
 
 async def _report_error(run: MachineRun, error: str) -> None:
-    """Answer the coordinator with `error`, so that the run stops with the cause."""
+    """Answer the coordinator with `error` for a while, so that a new run stops with the cause.
+
+    The node then tries again, because in a run that has begun the cause may be a passing fault.
+    """
     context = run.create_context(f"agent-{run.index}", Disk(run.directory), None)
     context.network.register(protocol.GET_REPORT, lambda *_: protocol.AgentReport("", {}, error))
     start_listening(context)
-    await _wait_forever()
+    await asyncio.sleep(_RETRY_DELAY_SECONDS)

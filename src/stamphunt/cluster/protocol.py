@@ -7,7 +7,7 @@ from stamphunt.transport.method import Method
 
 
 class Crash(Struct):
-    """The unplanned exits of one process."""
+    """The unplanned exits of one process, or the outages of the metadata store."""
 
     count: int
     error: str  # the newest
@@ -15,7 +15,8 @@ class Crash(Struct):
 
 
 class AgentReport(Struct):
-    incarnation: str  # changes when the agent, and so every process of its machine, restarts
+    # Changes when the agent, and so every process of its machine, restarts. Empty if none runs.
+    incarnation: str
     crashes: dict[str, Crash]  # by process name
     configuration_error: str  # the first that a process reported
 

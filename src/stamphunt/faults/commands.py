@@ -1,12 +1,12 @@
 """Running hooks and system tools, with a timeout and captured output."""
 
-import contextlib
 import logging
 import os
 import shlex
 import signal
 import subprocess
 import tempfile
+import threading
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -50,14 +50,12 @@ def run_command(
             )
         except OSError as error:
             raise FaultError(f"`{text}` cannot be started: {error}") from error
-        try:
-            exit_code = process.wait(timeout_seconds)
-            failure = f"exited with code {exit_code}" if exit_code else ""
-        except subprocess.TimeoutExpired:
+        if _wait_for_exit(process, timeout_seconds):
+            failure = f"exited with code {process.returncode}" if process.returncode else ""
+        else:
             failure = f"did not exit within {timeout_seconds:g} s"
             os.killpg(process.pid, signal.SIGKILL)
-            with contextlib.suppress(subprocess.TimeoutExpired):
-                process.wait(5)
+            _wait_for_exit(process, 5)
         start = max(0, os.fstat(output.fileno()).st_size - _MAX_OUTPUT_BYTES)
         captured = os.pread(output.fileno(), _MAX_OUTPUT_BYTES, start).decode(errors="replace")
     ending = captured.strip()[-_MAX_REPORTED_CHARACTERS:]
@@ -66,3 +64,11 @@ def run_command(
     if failure:
         raise FaultError(message)
     return captured
+
+
+def _wait_for_exit(process: subprocess.Popen[bytes], timeout_seconds: float) -> bool:
+    """`Popen.wait` with a timeout polls with `time.sleep`, which fails under libfaketime 0.9.10."""
+    reaper = threading.Thread(target=process.wait, daemon=True)
+    reaper.start()
+    reaper.join(timeout_seconds)
+    return not reaper.is_alive()

@@ -15,7 +15,7 @@ from stamphunt.model.roles import Role
 
 class FaultEvent(Struct, frozen=True, kw_only=True):
     id: str
-    action: str  # a FaultAction, "crash", "unreachable" or "external"
+    action: str  # a FaultAction, "crash", "unreachable", "metadata_outage" or "external"
     role: Role | Literal["metadata"]  # a metadata fault affects every replica set
     index: int
     node: str  # display name
