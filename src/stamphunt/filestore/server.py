@@ -7,7 +7,7 @@ from stamphunt.filestore.failure_detector import FailureDetector
 from stamphunt.filestore.group import Group
 from stamphunt.filestore.injector import Injector
 from stamphunt.filestore.server_context import ServerContext
-from stamphunt.filestore.storage import Storage
+from stamphunt.filestore.storage import Storage, compute_segment_bytes
 from stamphunt.filestore.topology import Topology
 from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.network import Network
@@ -16,7 +16,10 @@ from stamphunt.transport.network import Network
 async def run_server(context: NodeContext) -> None:
     topology = Topology(context.spec)
     memberships = [members for members in topology.compute_groups() if context.index in members]
-    storage = Storage(context.disk, topology, [members[0] for members in memberships])
+    segment_bytes = compute_segment_bytes(context.spec.scenario, topology.group_count)
+    storage = Storage(
+        context.disk, topology, [members[0] for members in memberships], segment_bytes
+    )
     server = ServerContext(
         node=context,
         topology=topology,

@@ -16,15 +16,19 @@ from stamphunt.filestore.data_files import NO_SPACE_ERRORS, DataFiles, split_blo
 from stamphunt.filestore.failure_detector import wait_for_event
 from stamphunt.filestore.messages import Change, Extent
 from stamphunt.filestore.replica_state import ReplicaState
-from stamphunt.filestore.topology import Topology
+from stamphunt.filestore.topology import REPLICA_COUNT, Topology
 from stamphunt.filestore.wal import RECORD_OVERHEAD_BYTES, WriteAheadLog
-from stamphunt.model.scenario import MIB
+from stamphunt.model.scenario import MIB, Scenario
 from stamphunt.runtime.disk import Disk, File
 
 logger = logging.getLogger(__name__)
 
 _SYNC_CHECK_SECONDS = 0.25
 _ENCODED_EXTENT_BYTES = 12
+_MAX_SNAPSHOT_BYTES = 4 * MIB
+_SEGMENT_SECONDS = 4
+_MAX_SEGMENT_BYTES = 128 * MIB
+_UNTHROTTLED_BLOCK_WRITES_PER_SECOND = 50_000
 _ENCODER = msgpack.Encoder()
 _decode_change = msgpack.Decoder(Change).decode
 
@@ -34,13 +38,26 @@ class _Snapshot(Struct, array_like=True):
     replicas: dict[int, ReplicaState]  # by group index
 
 
+def compute_segment_bytes(scenario: Scenario, server_count: int) -> int:
+    """Return a size for a few seconds of load, since each segment costs a sync of the data files.
+
+    `journal/reference-store.md` has the measurements.
+    """
+    rate = scenario.workload.block_writes_per_second or _UNTHROTTLED_BLOCK_WRITES_PER_SECOND
+    load_bytes = _SEGMENT_SECONDS * rate * scenario.block_size * REPLICA_COUNT / server_count
+    # Many servers usually share one disk, so they get smaller logs.
+    min_bytes = min(max(256 // server_count, 4), 16) * MIB
+    return min(max(int(load_bytes), min_bytes), _MAX_SEGMENT_BYTES)
+
+
 class Storage:
-    def __init__(self, disk: Disk, topology: Topology, group_indexes: list[int]) -> None:
-        # Many servers usually share one disk, so they get smaller logs.
-        segment_bytes = min(max(256 // topology.group_count, 4), 16) * MIB
+    def __init__(
+        self, disk: Disk, topology: Topology, group_indexes: list[int], segment_bytes: int
+    ) -> None:
         self._wal = WriteAheadLog(disk, segment_bytes)
         self._is_volatile = disk.volatile
-        self._max_dirty_count = segment_bytes // 4 // _ENCODED_EXTENT_BYTES // len(group_indexes)
+        snapshot_bytes = min(segment_bytes // 4, _MAX_SNAPSHOT_BYTES)
+        self._max_dirty_count = snapshot_bytes // _ENCODED_EXTENT_BYTES // len(group_indexes)
         self._queue: deque[tuple[Change | None, bytes, asyncio.Future[None]]] = deque()
         self._has_queued = asyncio.Event()
         self._has_unsynced = asyncio.Event()
