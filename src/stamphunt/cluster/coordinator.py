@@ -121,7 +121,7 @@ class Coordinator:
             await asyncio.sleep(_TICK_SECONDS)
         self._monitor.check_configuration()
         if self._monitor.errors and is_new:
-            problems = "; ".join(self._monitor.get_warnings()[:5])
+            problems = "; ".join(self._monitor.describe_unreachable()[:5])
             raise ConfigurationError(f"{problems}. Is `stamphunt node` running there?")
         self._monitor.is_starting = False
 

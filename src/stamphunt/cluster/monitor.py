@@ -63,19 +63,20 @@ class MachineMonitor:
                 name = self._context.spec.machine_names[index]
                 raise ConfigurationError(f"machine {name}: {report.configuration_error}")
 
-    def get_warnings(self) -> list[str]:
+    def describe_unreachable(self) -> list[str]:
         names = self._context.spec.machine_names
         return [
-            *(
-                f"machine {names[index]} is unreachable: {text}"
-                for index, text in self.errors.items()
-            ),
-            *(
-                f"{name} on {names[index]} failed {crash.count} time(s): {crash.error}"
-                for index, report in self._reports.items()
-                for name, crash in report.crashes.items()
-            ),
+            f"machine {names[index]} is unreachable: {text}" for index, text in self.errors.items()
         ]
+
+    def get_warnings(self) -> list[str]:
+        names = self._context.spec.machine_names
+        crashes = [
+            f"{name} on {names[index]} failed {crash.count} time(s): {crash.error}"
+            for index, report in self._reports.items()
+            for name, crash in report.crashes.items()
+        ]
+        return crashes if self.is_starting else self.describe_unreachable() + crashes
 
     async def get_cpu_usage(self) -> CpuUsage:
         usages = await self._call_agents(protocol.GET_CPU_USAGE, None)

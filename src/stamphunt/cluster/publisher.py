@@ -166,6 +166,8 @@ class Publisher:
         pending = [*audit.pending_reasons]
         if phase != "done" or not (is_audited or pending):
             pending.insert(0, _PHASE_REASONS.get(phase, _PHASE_REASONS["final_audit"]))
+        if self.monitor.is_starting:
+            pending += self.monitor.describe_unreachable()[:3]
         lost = ["part of the history was lost"] if self.watch.history_lost else []
         groups = self.ledger.get_groups()
         outcome, reasons = decide_verdict(
