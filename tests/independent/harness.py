@@ -1,0 +1,182 @@
+"""Runs stamphunt with the recording adapters, and checks the record against the run's output."""
+
+import base64
+import contextlib
+import json
+import os
+import time
+from collections import Counter
+from pathlib import Path
+
+import psutil
+
+from benchmarks.support.scenarios import format_scenario, merge_settings
+from tests.independent import oracle
+from tests.independent.stamps import make_stamp
+from tests.independent.store import READ_DEFECTS, REPLICAS
+from tests.support.runs import Run, is_alive, run_command, wait_until
+
+ENTRY_POINTS = """[stamphunt.adapters]
+recorded_reference = tests.independent.recording_adapters:RecordedReferenceTarget
+recorded_directories = tests.independent.recording_adapters:RecordedDirectoryTarget
+"""
+
+BASE_SETTINGS = {
+    "duration": "8s",
+    "disk_faults": "emulated",
+    "checker": {"checkpoint_interval": "1s"},
+    "workload": {
+        "client_count": 4,
+        "file_count": 4,
+        "file_size": "4MiB",
+        "block_writes_per_second": 500,
+        "write_blocks": [1, 4],
+        "read_blocks": [1, 4],
+    },
+}
+
+EXPECTED_KINDS = {
+    "stale_read": "stale_read",
+    "misdirected_read": "misdirected_block",
+    "corrupt_read": "corrupt_block",
+    "lost_write": "lost_write",
+    "unknown_write_zeroes": "lost_write",
+    "unknown_write_tears": "torn_block",
+    "refused_write_applied": "refused_write_applied",
+    "replica_skipped": "replica_mismatch",
+    "flipped_byte": "corrupt_block",
+}
+
+
+def make_fault(at, action, role, nodes, duration=1, **keys):
+    return {"at": at, "action": action, "role": role, "nodes": nodes, "duration": duration, **keys}
+
+
+def assert_empty(violations):
+    assert not violations, f"{len(violations)} violations, such as {list(violations)[:3]}"
+
+
+class RecordedRun(Run):
+    """A run against `store`, or against the reference store if that is None."""
+
+    def __init__(self, parent_directory, store=None):
+        metadata_directory = parent_directory / "plugins" / "recording-1.dist-info"
+        metadata_directory.mkdir(parents=True)
+        (metadata_directory / "METADATA").write_text("Name: recording\nVersion: 1\n")
+        (metadata_directory / "entry_points.txt").write_text(ENTRY_POINTS)
+        self.record_directory = parent_directory / "record"
+        self.record_directory.mkdir()
+        self.store = store
+        environment = {
+            **os.environ,
+            "PYTHONPATH": f"{metadata_directory.parent}:{Path(__file__).parents[2]}",
+            "RECORD_DIRECTORY": str(self.record_directory),
+        }
+        if store:
+            environment.update(STORE_SOCKET=str(store.socket_path), STORE_ROOT=str(store.root))
+        super().__init__(parent_directory, environment=environment)
+
+    def start_scenario(self, settings, *arguments):
+        defaults = {
+            "target": {"adapter": "recorded_reference", "server_count": 5},
+            "contract": {"heal_window": "8s"},
+        }
+        if self.store:
+            defaults = {"target": {"adapter": "recorded_directories"}}
+        path = self.directory.with_suffix(".toml")
+        path.write_text(
+            format_scenario(merge_settings(merge_settings(BASE_SETTINGS, defaults), settings))
+        )
+        return self.start(path, *arguments)
+
+    def select_processes(self, *prefixes):
+        processes = []
+        for process in self.list_processes():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if process.name().startswith(prefixes):
+                    processes.append(process)
+        assert processes, f"the run has no process with prefixes={prefixes}"
+        return processes
+
+    def kill_and_resume(self):
+        processes = self.list_processes()
+        self.process.kill()
+        self.process.wait()
+        wait_until(lambda: not any(map(is_alive, processes)))
+        self.start("--resume")
+
+    def load_results(self, expected_verdict):
+        self.verdict = self.wait_for_verdict(expected_verdict)
+        self.exit_time = time.monotonic()
+        self.record = oracle.load_record(self.record_directory)
+        result = run_command("export", self.directory)
+        assert result.returncode == 0, result.stderr
+        self.history = [json.loads(line) for line in result.stdout.splitlines()]
+        self.scenario = self.verdict["scenario"]
+
+    def check_history(self):
+        record, history = self.record, self.history
+        assert sum(item.is_write for item in record.list_client_operations()) > 100
+        assert_empty(oracle.find_missing_intents(record, history))
+        assert_empty(oracle.find_reused_stamps(record, history))
+        assert_empty(oracle.find_false_outcomes(record, history))
+        assert_empty(oracle.find_order_contradictions(record, history))
+        timeout_seconds = self.scenario["workload"]["operation_timeout"]
+        assert_empty(oracle.find_missing_outcomes(record, history, timeout_seconds))
+        if self.store:
+            received = self.store.received_writes
+            assert_empty(oracle.find_unjournaled_store_writes(received, record, history))
+        else:
+            assert_empty(oracle.find_unconfirmed_fences(record, history))
+        counts = Counter(
+            (event["f"], event["type"])
+            for events in oracle.index_events(history).values()
+            for event in events.values()
+        )
+        assert self.verdict["counts"]["block_writes_acknowledged"] == counts["write", "ok"]
+        assert self.verdict["counts"]["block_writes_refused"] == counts["write", "fail"]
+
+    def find_wrong_stored_blocks(self):
+        roots = list(self.directory.glob("nodes/server-*/files"))
+        if self.store:
+            roots = [self.store.root / replica for replica in REPLICAS]
+        if not roots:
+            assert self.scenario["disk_faults"] == "real"  # the replicas are in unmounted images
+            return set()
+        return oracle.find_wrong_stored_blocks(self.record, roots, self.scenario["block_size"])
+
+    def check_passing_run(self):
+        self.load_results("pass")
+        assert self.read_findings() == []
+        assert all(fault["confirmed"] for fault in self.verdict["faults"] if fault["planned"])
+        self.check_history()
+        assert_empty(oracle.find_illegal_reads(self.record))
+        assert_empty(self.find_wrong_stored_blocks())
+        assert_empty(oracle.find_unread_blocks(self.record))
+        last_write_time = max(item.begin for item in self.record.operations if item.is_write)
+        assert self.exit_time - last_write_time > self.verdict["heal_window_seconds"]
+
+    def check_failing_run(self):
+        """The findings are on exactly the injected blocks, and describe them correctly."""
+        self.load_results("fail")
+        self.check_history()
+        findings = self.read_findings()
+        injections = {(item.file, item.block): item for item in self.store.injections}
+        assert self.find_wrong_stored_blocks() == {
+            key for key, item in injections.items() if item.defect not in READ_DEFECTS
+        }
+        reported = {(finding["file"], finding["block"]) for finding in findings}
+        assert_empty([item[:3] for key, item in injections.items() if key not in reported])
+        assert_empty(reported - set(injections))
+        for finding in findings:
+            injection = injections[finding["file"], finding["block"]]
+            context = (injection[:4], finding["kind"], finding["summary"])
+            assert finding["kind"] == EXPECTED_KINDS[injection.defect], context
+            stamps = [make_stamp(**stamp) for stamp in finding["expected_stamps"]]
+            assert injection.expected_stamp in stamps, context
+            assert base64.b64decode(finding["found_bytes"]) == injection.found_bytes, context
+            states = {item["server"]: item["state"] for item in finding["replicas"]}
+            expected = {
+                name: "wrong" if name in injection.replicas else "correct" for name in REPLICAS
+            }
+            assert states == expected, context

@@ -1,0 +1,295 @@
+"""Compares the adapters' record with `stamphunt export`. It imports nothing from stamphunt.
+
+Every `find_` function returns descriptions of violations. An operation here is one request on one
+block, keyed by (file, block, process). The export's process is `writer << 40 | sequence`.
+"""
+
+import json
+import math
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+from tests.independent.stamps import PREFILL, ZEROS, describe_block, make_stamp
+
+FIRST_BULK_SESSION = 2**32
+
+
+@dataclass
+class Operation:
+    file: str
+    block: int
+    writer: int
+    sequence: int
+    is_write: bool
+    begin: float
+    stamp: int | None
+    checksum: int | None
+    end: float = math.inf
+    status: str | None = None
+    callback: int = 0
+
+    @property
+    def key(self):
+        return self.file, self.block, make_stamp(self.writer, self.sequence)
+
+    @property
+    def is_client(self):
+        return self.writer < FIRST_BULK_SESSION
+
+
+@dataclass
+class Record:
+    operations: list = field(default_factory=list)
+    session_counts: Counter = field(default_factory=Counter)
+    fences: set = field(default_factory=set)  # (writer, sequence or None)
+    closed_writers: set = field(default_factory=set)
+
+    def list_client_operations(self):
+        return [item for item in self.operations if item.is_client]
+
+
+def load_record(directory):
+    record = Record()
+    for path in directory.iterdir():
+        requests = {}
+        for line in path.read_bytes().split(b"\n")[:-1]:
+            event = json.loads(line)
+            if event["event"] == "request":
+                record.session_counts[event["writer"]] += not requests
+                requests[event["request"]] = _split_request(event)
+                if event["file"].split("/")[1][1:].isdigit():  # not the probe file
+                    record.operations += requests[event["request"]]
+            elif event["event"] == "reply":
+                replies = zip(event["statuses"], event["contents"], strict=True)
+                for item, (status, content) in zip(
+                    requests[event["request"]], replies, strict=True
+                ):
+                    item.end, item.status, item.callback = event["time"], status, event["callback"]
+                    if not item.is_write:
+                        item.stamp, item.checksum = content
+            elif event["event"] == "fence":
+                record.fences.add((event["writer"], event["sequence"]))
+            else:
+                record.closed_writers.add(event["writer"])
+    return record
+
+
+def _split_request(event):
+    is_write = event["contents"] is not None
+    contents = event["contents"] or [(None, None)] * event["block_count"]
+    fields = (event["writer"], event["sequence"], is_write, event["time"])
+    return [
+        Operation(event["file"], event["block"] + index, *fields, *content)
+        for index, content in enumerate(contents)
+    ]
+
+
+def get_key(event):
+    return event["file"], event["block"], event["process"]
+
+
+def index_events(history):
+    """Return {key: {event type: event}}, without the prefill."""
+    events = defaultdict(dict)
+    for event in history:
+        if event["process"] != PREFILL:
+            events[get_key(event)][event["type"]] = event
+    return dict(events)
+
+
+def find_reused_stamps(record, history):
+    operations = record.list_client_operations()
+    counts = Counter(item.key for item in operations)
+    requests = {(item.key[2], item.begin) for item in operations}
+    invocations = Counter(get_key(event) for event in history if event["type"] == "invoke")
+    return (
+        [f"{key} was sent {count} times" for key, count in counts.items() if count > 1]
+        + [f"{key} has {n} requests" for key, n in Counter(k for k, _ in requests).items() if n > 1]
+        + [f"{key} is invoked {count} times" for key, count in invocations.items() if count > 1]
+        + [f"writer={key} has {n} sessions" for key, n in record.session_counts.items() if n > 1]
+        + [
+            f"{item} has a foreign stamp"
+            for item in operations
+            if item.is_write and item.stamp != item.key[2]
+        ]
+    )
+
+
+def find_missing_intents(record, history):
+    events = index_events(history)
+    violations = []
+    for item in record.list_client_operations():
+        event = events.get(item.key, {}).get("invoke", {})
+        expected = ("write", item.stamp) if item.is_write else ("read", None)
+        if (event.get("f"), event.get("value")) != expected:
+            violations.append(f"{item} was issued, but its invoke event is {event}")
+    return violations
+
+
+def _collect_written_contents(record):
+    return {(item.stamp, item.checksum) for item in record.operations if item.is_write}
+
+
+def _is_equal_content(event, item, written):
+    is_valid = item.stamp == ZEROS or (item.stamp, item.checksum) in written
+    return not is_valid if "defect" in event else is_valid and item.stamp == event["value"]
+
+
+def find_false_outcomes(record, history):
+    operations = {item.key: item for item in record.list_client_operations()}
+    written = _collect_written_contents(record)
+    violations = []
+    for key, events in index_events(history).items():
+        item = operations.get(key)
+        if event := events.get("ok"):
+            if not (item and item.status == "OK" and _is_equal_content(event, item, written)):
+                violations.append(f"{event} contradicts {item}")
+        event = events.get("fail")
+        if event and event["f"] == "write" and item and item.status != "REFUSED":
+            violations.append(f"{event} contradicts {item}")
+    return violations
+
+
+def find_missing_outcomes(record, history, timeout_seconds):
+    """A closed session has every timely outcome. A killed one lacks only its last per file.
+
+    One file is in one shard, and a shard keeps the order of a client's records.
+    """
+    events = index_events(history)
+    last_callbacks = defaultdict(int)
+    missing = []
+    operations = record.list_client_operations()
+    # docs/histories.md: a repetition of a reported read of invalid bytes ends with `info`.
+    reported = {
+        (item.key[:2], item.checksum)
+        for item in operations
+        if "defect" in events.get(item.key, {}).get("ok", {})
+    }
+    for item in operations:
+        if (item.key[:2], item.checksum) in reported and "info" in events.get(item.key, {}):
+            continue
+        if item.status == "OK" or (item.is_write and item.status == "REFUSED"):
+            if ("ok" if item.status == "OK" else "fail") in events.get(item.key, {}):
+                stream = item.writer, item.file
+                last_callbacks[stream] = max(last_callbacks[stream], item.callback)
+            elif item.end - item.begin < timeout_seconds / 2:
+                missing.append(item)
+    return [
+        f"the outcome of {item} is missing; the history has {list(events.get(item.key, {}))}"
+        for item in missing
+        if item.writer in record.closed_writers
+        or item.callback < last_callbacks[item.writer, item.file]
+    ]
+
+
+def find_order_contradictions(record, history):
+    """An end before a begin in the journal must be one in real time."""
+    operations = {item.key: item for item in record.list_client_operations()}
+    last_ended = {}
+    violations = []
+    for event in history:
+        if not (item := operations.get(get_key(event))):
+            continue
+        previous = last_ended.get(item.key[:2])
+        if event["type"] == "invoke":
+            if previous and previous.end > item.begin:
+                violations.append(f"{previous} ends before {item} begins only in the journal")
+        elif event["type"] == "ok" or (event["type"] == "fail" and item.is_write):
+            if not previous or item.end > previous.end:
+                last_ended[item.key[:2]] = item
+    return violations
+
+
+def find_unconfirmed_fences(record, history):
+    """For a store that confirms fences."""
+    operations = {item.key: item for item in record.list_client_operations()}
+    return [
+        f"{item} has a fence that the store did not confirm"
+        for event in history
+        if event["type"] == "fence" and (item := operations.get(get_key(event)))
+        if not record.fences & {(item.writer, item.sequence), (item.writer, None)}
+    ]
+
+
+def find_unjournaled_store_writes(received_writes, record, history):
+    """Each write that the store received has an intent, and precedes what follows its fence."""
+    operations = {item.key: item for item in record.list_client_operations()}
+    events = index_events(history)
+    times = {write[:3]: write.time for write in received_writes}
+    violations = [f"{key} has no intent" for key in times if "invoke" not in events.get(key, {})]
+    if len(times) != len(received_writes):
+        violations.append("the store received a stamp twice")
+    fenced_times = defaultdict(float)
+    for event in history:
+        key = get_key(event)
+        if event["type"] == "fence":
+            fenced_times[key[:2]] = max(fenced_times[key[:2]], times.get(key, 0))
+        elif event["type"] == "invoke" and key in operations:
+            if operations[key].begin < fenced_times[key[:2]]:
+                violations.append(f"{operations[key]} began before a fenced write arrived")
+    return violations
+
+
+def group_writes(record):
+    writes = defaultdict(list)
+    for item in record.operations:
+        if item.is_write:
+            writes[item.file, item.block].append(item)
+    return writes
+
+
+def is_legal_content(writes, stamp, checksum, begin, end):
+    """The rule of a regular register, in real time, for a read from `begin` to `end`."""
+    ended = [item.begin for item in writes if item.status == "OK" and item.end < begin]
+    if stamp == ZEROS:
+        return not ended
+    return any(
+        (item.stamp, item.checksum) == (stamp, checksum)
+        and item.begin < end
+        and item.status != "REFUSED"
+        and (item.status != "OK" or item.end >= max(ended, default=0))
+        for item in writes
+    )
+
+
+def find_illegal_reads(record):
+    """Return the reads themselves, including those of the read-back."""
+    writes = group_writes(record)
+    return [
+        item
+        for item in record.operations
+        if not item.is_write and item.status == "OK"
+        if not is_legal_content(
+            writes[item.file, item.block], item.stamp, item.checksum, item.begin, item.end
+        )
+    ]
+
+
+def find_wrong_stored_blocks(record, replica_roots, block_size):
+    """Return each (file, block) that lacks three equal, legal copies, or zeros where legal."""
+    writes = group_writes(record)
+    wrong_blocks = set()
+    for path in {path for path, _ in writes}:
+        files = [(root / path).read_bytes() for root in replica_roots if (root / path).exists()]
+        for block in range(max(map(len, files)) // block_size):
+            copies = [data[block * block_size : (block + 1) * block_size] for data in files]
+            copies = [data for data in copies if data != bytes(len(data))]
+            content = describe_block(copies[0], path, block) if copies else (ZEROS, 0)
+            is_replicated = copies == copies[:1] * 3
+            history = writes.get((path, block), [])
+            if not (is_replicated and is_legal_content(history, *content, math.inf, math.inf)):
+                wrong_blocks.add((path, block))
+    return wrong_blocks
+
+
+def find_unread_blocks(record):
+    """`pass` needs a read of every written block after its last acknowledged write."""
+    last_reads = defaultdict(float)
+    for item in record.operations:
+        if not item.is_write and item.status == "OK":
+            last_reads[item.key[:2]] = max(last_reads[item.key[:2]], item.begin)
+    return [
+        f"{item} was never read back"
+        for item in record.operations
+        if item.is_write and item.status == "OK" and item.end > last_reads[item.key[:2]]
+    ]
