@@ -6,6 +6,7 @@ from prometheus_client import CollectorRegistry, ProcessCollector, start_http_se
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from stamphunt.model.run import Endpoint
+from stamphunt.transport.connection import REQUEST_COUNTS
 from stamphunt.transport.credentials import AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, Credentials
 from stamphunt.transport.network import is_loopback
 
@@ -27,6 +28,10 @@ class Metrics:
     def collect(self) -> Iterator[Metric]:
         for name, (family, description, get_value) in list(self._sources.items()):
             yield family(f"stamphunt_{name}", description, value=float(get_value()))
+        requests = CounterMetricFamily("stamphunt_requests", "Received RPCs", labels=["method"])
+        for method_name, count in REQUEST_COUNTS.copy().items():
+            requests.add_metric([method_name], count)
+        yield requests
 
     def start_server(self, endpoint: Endpoint, credentials: Credentials) -> None:
         """Serve on the port after the RPC port. Other addresses than loopback use mutual TLS."""

@@ -10,6 +10,7 @@ import hmac
 import logging
 import socket
 import struct
+from collections import defaultdict
 from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any, cast
@@ -37,6 +38,9 @@ _MAX_WRITE_BUFFER_BYTES = 4 * MAX_FRAME_BYTES
 _HELLO_TIMEOUT_SECONDS = 30
 # Without this limit, retransmission backoff stalls a connection long after a partition ends.
 _UNACKNOWLEDGED_TIMEOUT_MS = 5000
+
+# Requests and notifications that this process has received, by method name.
+REQUEST_COUNTS: defaultdict[str, int] = defaultdict(int)
 
 Handlers = Mapping[int, tuple[Method[Any, Any], Callable[[Any, "Connection"], Any]]]
 
@@ -172,6 +176,7 @@ class Connection(asyncio.Protocol):
             self._send_error(request_id, RemoteError(f"method {method_id:#x} is not served"))
             return
         method, handler = self._handlers[method_id]
+        REQUEST_COUNTS[method.name] += 1
         request = method.decode_request(body)
         try:
             result = handler(request, self)
