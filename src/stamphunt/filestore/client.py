@@ -2,15 +2,24 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import closing, suppress
 from functools import partial
 
-from stamphunt.filestore.messages import COMPLETE, SUBMIT, Operation, Result, Status
+from stamphunt.filestore.messages import (
+    COMPLETE,
+    SUBMIT,
+    WAIT_UNTIL_CONNECTED,
+    Operation,
+    Result,
+    Status,
+)
 from stamphunt.transport.connection import Connection
-from stamphunt.transport.method import ConnectError
+from stamphunt.transport.method import ConnectError, RpcError
 from stamphunt.transport.network import Network
 
 _CONNECT_ATTEMPT_COUNT = 20
 _CONNECT_RETRY_SECONDS = 0.1
+_WARM_UP_TIMEOUT_SECONDS = 60.0
 _MAX_MESSAGE_BYTES = 4 << 20
 
 ResultCallback = Callable[[list[Result]], None]
@@ -86,3 +95,11 @@ _RECEIVERS: dict[Connection, ResultCallback] = {}
 
 def _dispatch_results(results: list[Result], connection: Connection) -> None:
     _RECEIVERS[connection](results)
+
+
+async def wait_for_gateway(network: Network, gateway_name: str) -> None:
+    """Return once the gateway has connected to the servers, or seems to be down."""
+    for _ in range(_CONNECT_ATTEMPT_COUNT):
+        with suppress(RpcError), closing(await network.connect(gateway_name)) as connection:
+            return await connection.call(WAIT_UNTIL_CONNECTED, None, _WARM_UP_TIMEOUT_SECONDS)
+        await asyncio.sleep(_CONNECT_RETRY_SECONDS)

@@ -38,13 +38,14 @@ class FailureDetector:
 async def query_server(
     network: Network, server_index: int, method: Method[Request, Response], request: Request
 ) -> Response | None:
-    """Call on a new connection, which no earlier partition has stalled. None means failure."""
+    """Call on the shared connection. None means failure.
+
+    A connection per query would add a TLS handshake to a server that is suspected because it is
+    slow, and so keep it slow.
+    """
     try:
-        connection = await network.connect(get_server_name(server_index), _MAX_TIMEOUT_SECONDS)
-        try:
-            return await connection.call(method, request, _MAX_TIMEOUT_SECONDS)
-        finally:
-            connection.close()
+        name = get_server_name(server_index)
+        return await network.call(name, method, request, _MAX_TIMEOUT_SECONDS)
     except RpcError:
         return None
 

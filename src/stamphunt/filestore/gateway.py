@@ -1,8 +1,10 @@
 """The process `gateway-N`: batches the operations of a host's sessions to the primaries."""
 
 import asyncio
+import random
 import time
 from collections import deque
+from contextlib import suppress
 from typing import NamedTuple
 
 from stamphunt.filestore.failure_detector import query_server, wait_for_event
@@ -13,6 +15,7 @@ from stamphunt.filestore.messages import (
     MAX_PAYLOAD_BYTES,
     MAX_READ_BYTES,
     SUBMIT,
+    WAIT_UNTIL_CONNECTED,
     Kind,
     Operation,
     Result,
@@ -30,6 +33,8 @@ _RETRY_TIMEOUT_SECONDS = 5.0  # after this, an operation that must be sent again
 _MIN_LOCATE_SECONDS = 0.05
 _MAX_LOCATE_SECONDS = 0.5
 _MAX_BATCH_OPERATIONS = 4096
+_WARM_UP_SECONDS = 2.0
+_WARM_UP_SECONDS_PER_SERVER = 0.05
 
 
 class _Entry(NamedTuple):
@@ -47,6 +52,7 @@ class _Route:
         self._members = members
         self._epoch, self._primary = 0, members[0]
         self._connection: Connection | None = None
+        self._reply: asyncio.Future[list[Result]] | None = None
         self._has_write_error = False
         self._watcher: asyncio.Task[None] | None = None
         self.queue: deque[_Entry] = deque()
@@ -98,15 +104,17 @@ class _Route:
         if self._connection is None:
             primary = self._primary
             try:
-                name = get_server_name(primary)
-                self._connection = await self._network.connect(name, _CONNECT_TIMEOUT_SECONDS)
-            except ConnectError:
+                # The attempt goes on after the timeout, so a slow handshake is never repeated.
+                async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
+                    self._connection = await self._network.get_connection(get_server_name(primary))
+            except (ConnectError, TimeoutError):
                 return [Result(operation.id, Status.RETRY) for operation in operations]
             if primary != self._primary:
                 self._disconnect()
                 return [Result(operation.id, Status.RETRY) for operation in operations]
         try:
-            return await self._connection.call(EXECUTE, operations, _REPLY_TIMEOUT_SECONDS)
+            self._reply = self._connection.call(EXECUTE, operations, _REPLY_TIMEOUT_SECONDS)
+            return await self._reply
         except RpcError:
             self._disconnect()
             self._has_write_error = True
@@ -122,9 +130,10 @@ class _Route:
         return results
 
     def _disconnect(self) -> None:
-        if self._connection is not None:
-            self._connection.close()
-            self._connection = None
+        """Give up the batch in flight. Other routes share the connection, so it stays open."""
+        self._connection = None
+        if self._reply is not None and not self._reply.done():
+            self._reply.set_exception(RpcError("the group has a new primary"))
 
     def _expire_entries(self) -> None:
         now = time.monotonic()
@@ -176,6 +185,28 @@ def _complete_entries(entries: list[_Entry], results: list[Result]) -> list[_Ent
     return retries
 
 
+async def _connect_to_servers(context: NodeContext) -> None:
+    """Do a cluster's TLS handshakes before the load, two at a time."""
+    if len(context.spec.machine_names) == 1:
+        return
+    indexes = list(range(len(context.spec.server_names)))
+    random.shuffle(indexes)
+    queue = deque(indexes)
+
+    async def connect_next() -> None:
+        while queue:
+            index = queue.popleft()
+            try:
+                await context.network.get_connection(get_server_name(index))
+            except ConnectError:
+                queue.append(index)
+                await asyncio.sleep(_MIN_LOCATE_SECONDS)
+
+    with suppress(TimeoutError):
+        async with asyncio.timeout(_WARM_UP_SECONDS + _WARM_UP_SECONDS_PER_SERVER * len(indexes)):
+            await asyncio.gather(connect_next(), connect_next())
+
+
 async def run_gateway(context: NodeContext) -> None:
     routes = [_Route(context, members) for members in Topology(context.spec).compute_groups()]
 
@@ -186,7 +217,9 @@ async def run_gateway(context: NodeContext) -> None:
             route.queue.append(_Entry(operation, session, deadline))
             route.has_queued.set()
 
+    connecting = asyncio.create_task(_connect_to_servers(context))
     context.network.register(SUBMIT, enqueue_operations)
+    context.network.register(WAIT_UNTIL_CONNECTED, lambda *_: asyncio.shield(connecting))
     context.metrics.add_gauge(
         "filestore_queued_operations",
         "Operations that wait in the gateway",

@@ -108,3 +108,4 @@ RESERVE: Method[tuple[int, list[Extent]], list[int]] = Method(
 # Returns blocks for the primary to adopt, which only the bug reverse_heal produces.
 REPLICATE: Method[Round, list[Write]] = Method("filestore.replicate", Round, list[Write])
 LIST_EXTENTS: Method[int, list[Extent]] = Method("filestore.list_extents", int, list[Extent])
+WAIT_UNTIL_CONNECTED: Method[None, None] = Method("filestore.wait_until_connected", None, None)

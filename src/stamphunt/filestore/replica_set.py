@@ -15,7 +15,7 @@ from stamphunt.transport.method import RpcError
 
 logger = logging.getLogger(__name__)
 
-_CONNECT_TIMEOUT_SECONDS = 1.0
+_CONNECT_TIMEOUT_SECONDS = 3.0
 _SEAL_TIMEOUT_SECONDS = 3.0
 _MIN_RETRY_SECONDS = 0.02
 _MAX_RETRY_SECONDS = 0.25

@@ -30,4 +30,6 @@ def _load_tls_context(directory: Path, server_side: bool) -> ssl.SSLContext:
     context.verify_mode = ssl.CERT_REQUIRED
     context.load_verify_locations(directory / AUTHORITY_FILE)
     context.load_cert_chain(directory / CERTIFICATE_FILE, directory / KEY_FILE)
+    if server_side:
+        context.num_tickets = 0  # sessions are never resumed
     return context
