@@ -1,5 +1,8 @@
 import asyncio
 import contextlib
+import subprocess
+import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -105,3 +108,19 @@ async def test_address_other_than_loopback_requires_tls():
     network = Network({"server-0": Endpoint("192.0.2.1", 7000)}, CREDENTIALS)
     with pytest.raises(ConfigurationError, match="requires TLS"):
         network.listen("server-0")
+
+
+def test_connecting_to_a_numeric_address_starts_no_thread():
+    """Four resolver threads in each of 5,000 clients would exhaust the process IDs."""
+    script = """
+import os, uvloop
+from tests.transport.test_network import assert_server_answers, start_server
+async def count_new_threads():
+    before = len(os.listdir("/proc/self/task"))
+    with start_server() as server:
+        await assert_server_answers(server)
+    return len(os.listdir("/proc/self/task")) - before
+print(uvloop.run(count_new_threads()))
+"""
+    root = Path(__file__).parents[2]
+    assert subprocess.check_output([sys.executable, "-c", script], cwd=root) == b"0\n"

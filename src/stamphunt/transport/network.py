@@ -1,8 +1,10 @@
 """A process's RPC server and its connections to other processes, by name."""
 
 import asyncio
+import contextlib
 import ipaddress
 import logging
+import os
 import socket
 import ssl
 from collections.abc import Awaitable, Callable, Mapping
@@ -26,6 +28,25 @@ def is_loopback(host: str) -> bool:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:
         return host == "localhost"
+
+
+async def _connect_socket(tcp: socket.socket, endpoint: Endpoint) -> None:
+    """Like `loop.sock_connect`, which in uvloop starts four resolver threads for any address."""
+    loop = asyncio.get_running_loop()
+    # Given a socket type, uvloop parses a numeric address without a thread.
+    addresses = await loop.getaddrinfo(
+        endpoint.host, endpoint.port, family=tcp.family, type=socket.SOCK_STREAM
+    )
+    with contextlib.suppress(BlockingIOError):
+        tcp.connect(addresses[0][4])
+    is_writable = asyncio.Event()
+    loop.add_writer(tcp.fileno(), is_writable.set)
+    try:
+        await is_writable.wait()
+    finally:
+        loop.remove_writer(tcp.fileno())
+    if number := tcp.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+        raise OSError(number, os.strerror(number))
 
 
 class Network:
@@ -76,7 +97,7 @@ class Network:
                 tcp.setsockopt(socket.IPPROTO_IP, _IP_BIND_ADDRESS_NO_PORT, 1)
                 tcp.bind((self._source_host, 0))
             async with asyncio.timeout(timeout):
-                await loop.sock_connect(tcp, (endpoint.host, endpoint.port))
+                await _connect_socket(tcp, endpoint)
                 _, connection = await loop.create_connection(
                     lambda: Connection(self._handlers, self.credentials.token, name),
                     sock=tcp,
