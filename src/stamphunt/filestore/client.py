@@ -101,5 +101,6 @@ async def wait_for_gateway(network: Network, gateway_name: str) -> None:
     """Return once the gateway has connected to the servers, or seems to be down."""
     for _ in range(_CONNECT_ATTEMPT_COUNT):
         with suppress(RpcError), closing(await network.connect(gateway_name)) as connection:
-            return await connection.call(WAIT_UNTIL_CONNECTED, None, _WARM_UP_TIMEOUT_SECONDS)
+            await connection.call(WAIT_UNTIL_CONNECTED, None, _WARM_UP_TIMEOUT_SECONDS)
+            return
         await asyncio.sleep(_CONNECT_RETRY_SECONDS)

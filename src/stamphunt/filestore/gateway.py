@@ -217,9 +217,12 @@ async def run_gateway(context: NodeContext) -> None:
             route.queue.append(_Entry(operation, session, deadline))
             route.has_queued.set()
 
+    async def wait_until_connected(_: None, __: Connection) -> None:
+        await connecting
+
     connecting = asyncio.create_task(_connect_to_servers(context))
     context.network.register(SUBMIT, enqueue_operations)
-    context.network.register(WAIT_UNTIL_CONNECTED, lambda *_: asyncio.shield(connecting))
+    context.network.register(WAIT_UNTIL_CONNECTED, wait_until_connected)
     context.metrics.add_gauge(
         "filestore_queued_operations",
         "Operations that wait in the gateway",

@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import secrets
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -23,7 +24,7 @@ class EtcdStore:
 
     def __init__(self, urls: Sequence[str], key_prefix: str, tls_directory: Path | None) -> None:
         self._clients = [_create_client(url, tls_directory) for url in urls]
-        self._member_index = 0
+        self._member_index = secrets.randbelow(len(urls))
         self._key_prefix = key_prefix
         self._executor = ThreadPoolExecutor(_THREAD_COUNT)
 

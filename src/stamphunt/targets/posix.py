@@ -15,8 +15,8 @@ _HEAL_WINDOW_SECONDS = 60.0
 
 
 class PosixOptions(MountOptions, frozen=True, kw_only=True):
-    replica_directories: list[AbsolutePath] = []  # noqa: RUF012 (msgspec copies the default)
-    servers: list[str] = []  # noqa: RUF012
+    replica_directories: list[AbsolutePath] = []
+    servers: list[str] = []
     replica_template: AbsolutePath | None = None  # with {server} and {index} replaced
 
 
