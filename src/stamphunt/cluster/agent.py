@@ -86,6 +86,8 @@ async def _serve_run(
     _register_handlers(context, supervisor, probe, processes)
 
     async def run_processes() -> None:
+        # Undoing a fault that a crash left may start clients, which need the metadata store.
+        await supervisor.start(processes.keys() & {METADATA_PROCESS})
         await executor.start()
         start_listening(context)
         has_servers = any(item.is_service and item.role == "server" for item in processes.values())
