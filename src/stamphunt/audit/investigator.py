@@ -23,9 +23,11 @@ from stamphunt.audit.sources import Source, SourceError, SourceGroup
 from stamphunt.history.client import HistoryClient
 from stamphunt.history.evidence import build_finding
 from stamphunt.history.judge_types import Violation
+from stamphunt.journal.errors import HistoryLostError
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.findings import Finding, FindingKind, Operation
 from stamphunt.model.placement import Placement
+from stamphunt.model.records import decode_server
 from stamphunt.model.timeline import FaultView, get_heal_deadline
 from stamphunt.runtime.context import NodeContext
 
@@ -98,11 +100,13 @@ class Investigator:
         replicas = await self.read_replicas(servers, np.array([address]), _TIMEOUT_SECONDS)
         contents = [int(replica.contents[0]) if replica else 0 for replica in replicas]
         stamps = [violation.content, violation.witness, *contents, *violation.expected]
-        operations, states = await asyncio.gather(
+        operations, states, served_by = await asyncio.gather(
             self.get_operations(address, stamps, violation.position),
             self._judge_contents(violation, contents),
+            self._get_serving_server(violation, servers),
         )
         finding = build_finding(self._layout, violation, operations)
+        finding.served_by = served_by
         finding.seconds = self._faults.get_time()
         finding.faults = select_faults(self._faults.get_events(), servers)
         finding.replicas = [
@@ -129,6 +133,18 @@ class Investigator:
             reason = "landed after its write fence" if is_late else "was refused for a full disk"
             finding.summary += f" The write that it returned {reason}."
         return finding
+
+    async def _get_serving_server(self, violation: Violation, servers: list[int]) -> str | None:
+        """Return the name of the server that answered the violating read, if the store told."""
+        names, flags = self._context.spec.server_names, 0
+        if violation.reader:
+            with contextlib.suppress(HistoryLostError, TimeoutError):
+                async with asyncio.timeout(_TIMEOUT_SECONDS):
+                    flags = await self._history.get_record_flags(
+                        violation.address, violation.position
+                    )
+        index = decode_server(flags, len(names), servers)
+        return None if index is None else names[index]
 
     async def _get_servers(self, address: int) -> list[int]:
         async with self._placement_lock:

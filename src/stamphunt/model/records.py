@@ -27,6 +27,7 @@ RECORD_DTYPE = np.dtype(
 RECORD_SIZE = RECORD_DTYPE.itemsize
 PAYLOAD_BYTES_PER_RECORD = 16
 FLAG_HAS_PAYLOAD = 1
+_SERVER_CODE_COUNT = 127  # the other 7 bits of `flags`, apart from 0
 
 
 class RecordKind(IntEnum):
@@ -39,7 +40,7 @@ class RecordKind(IntEnum):
 
     READ_BEGIN = 6
     # Every covered block held `content`. If that is negative, count is 1, and with
-    # FLAG_HAS_PAYLOAD the bytes follow as a payload.
+    # FLAG_HAS_PAYLOAD the bytes follow as a payload. `flags` also has `encode_server`.
     READ_RESULT = 7
     READ_FAILED = 8  # the store returned an error
     READ_ABANDONED = 9  # no reply within operation_timeout
@@ -57,6 +58,21 @@ class RecordKind(IntEnum):
     # same append, in the owner's shard. They have no operation and no number, and are dropped
     # with a duplicate owner. The first one holds the length in bytes in `address`.
     PAYLOAD = 17
+
+
+def encode_server(server_index: int) -> int:
+    """Return the `flags` of a read that `server_index` served, or -1 if the store did not tell.
+
+    Servers 127 apart share a code. Kernels compile this function too.
+    """
+    return 0 if server_index < 0 else (server_index % _SERVER_CODE_COUNT + 1) << 1
+
+
+def decode_server(flags: int, server_count: int, replica_set: list[int]) -> int | None:
+    """Return the server that `flags` names. The block's `replica_set` resolves shared codes."""
+    candidates = range(server_count) if server_count <= _SERVER_CODE_COUNT else replica_set
+    matches = [index for index in candidates if encode_server(index) == flags & ~FLAG_HAS_PAYLOAD]
+    return matches[0] if len(matches) == 1 else None
 
 
 def make_control_record(kind: RecordKind, address: int = 0, content: int = 0) -> RecordArray:

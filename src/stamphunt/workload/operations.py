@@ -175,7 +175,7 @@ class OperationTracker:
             index = (operation & SEQUENCE_MASK) - table[SEQUENCE, 0]
             offset = (table[OFFSET, index] + address - table[ADDRESS, index]) * self._block_size
             data = batch.buffer[offset : offset + self._block_size].tobytes()
-            records["flags"][record_index] = FLAG_HAS_PAYLOAD
+            records["flags"][record_index] |= FLAG_HAS_PAYLOAD
             self._outbox.add_scratch(start, record_index + 1, encode_payload(data).tobytes())
             start = record_index + 1
             if self._is_regular:

@@ -12,7 +12,7 @@ from numba import njit
 from stamphunt.model.arrays import ByteArray, Int64Array, RecordArray
 from stamphunt.model.content import make_stamp
 from stamphunt.model.layout import BLOCK_MASK, Layout, compute_shard
-from stamphunt.model.records import RecordKind
+from stamphunt.model.records import RecordKind, encode_server
 from stamphunt.stamp.kernels import fill_block, identify_block
 from stamphunt.targets.protocol import BlockStatus
 from stamphunt.workload.requests import (
@@ -24,6 +24,7 @@ from stamphunt.workload.requests import (
     READ_BEFORE_WRITE,
     SCHEDULED_MICROSECONDS,
     SEQUENCE,
+    SERVED_BY,
     WRITE,
 )
 
@@ -32,6 +33,7 @@ _MAX_RECORD_BLOCKS = 0xFFFF
 _NO_RECORD = 0
 
 _compute_shard: Any = njit(inline="always")(compute_shard)
+_encode_server = njit(inline="always")(encode_server)
 
 
 def create_writer_state(layout: Layout, writer: int) -> Int64Array:
@@ -151,7 +153,7 @@ def append_outcomes(
         start, end = table[OFFSET, index], table[OFFSET, index + 1]
         base_address = table[ADDRESS, index] - start
         run_start, run_kind, run_content = start, _NO_RECORD, 0
-        is_verified = True
+        is_verified, first_record = True, record_count
         for offset in range(start, end + 1):  # the last iteration ends the last run
             kind, content = _NO_RECORD, 0
             if offset < end:
@@ -181,6 +183,9 @@ def append_outcomes(
                         run_content,
                     )
                 run_start, run_kind, run_content = offset, kind, content
+        if not is_write:
+            for record_index in range(first_record, record_count):
+                records[record_index]["flags"] = _encode_server(table[SERVED_BY, index])
         if table[KIND, index] == READ_BEFORE_WRITE and not is_late:
             # A range that could not be verified is evidence, so the write goes elsewhere.
             follow_ups[follow_up_count, 0] = WRITE
