@@ -98,9 +98,9 @@ def list_trials(arguments):
             continue
         for bug in arguments.bugs:
             for variant in arguments.variants:
-                label = variant + arguments.suffix
+                label = variant + ("" if arguments.power_loss else "-kills") + arguments.suffix
                 names = {"name": f"{bug}-{label}-{seed}", "bug": bug, "variant": label}
-                yield labels | names, create_bug_scenario(seed, bug, variant)
+                yield labels | names, create_bug_scenario(seed, bug, variant, arguments.power_loss)
 
 
 def run_campaign(arguments):
@@ -149,6 +149,7 @@ def parse_arguments():
     bugs = campaigns.add_parser("bugs", parents=[common], help="one run per seed, bug and variant")
     bugs.add_argument("--bugs", nargs="+", choices=BUG_PROBABILITIES, default=[*BUG_PROBABILITIES])
     bugs.add_argument("--variants", nargs="+", choices=VARIANTS, default=["none", "default"])
+    bugs.add_argument("--power-loss", action=argparse.BooleanOptionalAction, default=True)
     bugs.add_argument("--suffix", default="", help="added to the variant's name, for --overrides")
     summary = campaigns.add_parser("summary", help="merge results files into Markdown tables")
     summary.add_argument("paths", nargs="+", type=Path)

@@ -8,24 +8,27 @@ KIB, MIB = 1 << 10, 1 << 20
 
 # Per eligible block. Each gives about 10 injections in the scenario of `create_bug_scenario`.
 BUG_PROBABILITIES = {
-    "lost_heal": 0.006,
-    "reverse_heal": 0.006,
+    "lost_heal": 0.005,
+    "reverse_heal": 0.005,
     "torn_write": 0.0002,
     "misdirected_write": 0.0002,
     "bit_rot": 0.0002,
-    "stale_replica": 0.0012,
+    "stale_replica": 0.0009,
     "early_ack": 0.0015,
     "refused_write_applied": 0.02,
-    "late_write": 0.001,
+    "late_write": 0.0012,
 }
 
 # Workload keys. "default" is the product's default, and "none" is a plain random load.
 _AIMED_READS_OFF = {"aimed_read_fraction": 0}
 _STEERING_OFF = {"steering_fraction": 0}
+_SPOT_CHECKS_OFF = {"spot_checks_per_second": 0}
 VARIANTS = {
-    "none": _AIMED_READS_OFF | _STEERING_OFF,
-    "aimed-reads": _STEERING_OFF,
-    "steering": _AIMED_READS_OFF,
+    "none": _AIMED_READS_OFF | _STEERING_OFF | _SPOT_CHECKS_OFF,
+    "aimed-reads": _STEERING_OFF | _SPOT_CHECKS_OFF,
+    "steering": _AIMED_READS_OFF | _SPOT_CHECKS_OFF,
+    "spot-checks": _AIMED_READS_OFF | _STEERING_OFF,
+    "no-spot-checks": _SPOT_CHECKS_OFF,
     "default": {},
 }
 
@@ -44,10 +47,13 @@ _CHECKER_FAULTS = [
 ]
 
 
-def create_bug_scenario(seed, bug, variant):
-    """The load of the `quick` scenario for three heal windows, with five server faults."""
+def create_bug_scenario(seed, bug, variant, has_power_loss=True):
+    """The load of the `quick` scenario for three heal windows, with five server faults.
+
+    With an emulated power loss, servers update their files only every 0.25 s, in the whole run.
+    """
     generator = random.Random(f"bugs/{seed}")
-    actions = ["kill", "kill", "power_loss", "fill_disk", "fill_disk"]
+    actions = ["kill", "kill", "power_loss" if has_power_loss else "kill", "fill_disk", "fill_disk"]
     generator.shuffle(actions)
     settings = {
         "seed": seed,

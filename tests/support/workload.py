@@ -18,6 +18,7 @@ from stamphunt.model.run import COORDINATOR
 from stamphunt.model.scenario import KIB, CheckerSettings, Contract, Scenario, WorkloadSettings
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.targets.protocol import BlockStatus
+from stamphunt.targets.spot_reader import SpotReader
 from stamphunt.workload import warmup
 from stamphunt.workload.client import run_client
 from stamphunt.workload.controller import LoadController
@@ -194,12 +195,15 @@ class _ScriptedSession:
 class LoadRig:
     def __init__(self, directory, scenario, contract):
         relays = [f"relay-{index}" for index in range(scenario.workload.host_count)]
-        self.spec = create_spec([COORDINATOR, *relays], scenario, contract, server_count=6)
+        self.scanners = [f"scanner-{index}" for index in range(6)]  # not started by default
+        self.spec = create_spec([COORDINATOR, *relays, *self.scanners], scenario, contract, 6)
+        self.open_replica = None  # the scanners' adapter method
         self.journal = ScriptedJournal()
         self.store = ScriptedStore()
         self.store.check_call = self._check_begin_is_durable
         self.timeline = ScriptedTimeline()
         self._directory = directory
+        self.relays = {}
         self._processes = {}
 
     def _check_begin_is_durable(self, call):
@@ -213,8 +217,12 @@ class LoadRig:
                 context, PLACEMENT, timeline, timeline.get_unaudited_faults
             )
             coroutine = self.controller.run()
+        elif name in self.scanners:
+            SpotReader(context, self)
+            coroutine = asyncio.Event().wait()
         elif name.startswith("relay"):
-            coroutine = Relay(context, self.journal.append).run()
+            self.relays[name] = Relay(context, self.journal.append)
+            coroutine = self.relays[name].run()
         else:
             coroutine = run_client(context, self.store, FIRST_CLIENT_WRITER + context.index)
         if name in self.spec.endpoints:

@@ -1,4 +1,5 @@
 import random
+from collections import Counter
 
 import numpy as np
 import pytest
@@ -94,6 +95,18 @@ def test_steering_of_every_block_does_not_stop_the_load():
     scenario = create_scenario(steering_fraction=1.0)
     addresses, _ = plan_writes(scenario, steering_salts={0: [1, 2], 1: [1, 2]})
     assert len(addresses) > 10_000
+
+
+def test_quarantined_block_is_not_written_and_the_skew_stays():
+    def count_hottest_block(addresses, lengths):
+        blocks = [a + i for a, n in zip(addresses, lengths, strict=True) for i in range(n)]
+        return Counter(blocks).most_common(1)[0]
+
+    scenario = create_scenario(file_size=32 << 20)
+    hottest, write_count = count_hottest_block(*plan_writes(scenario))
+    writes = plan_writes(scenario, quarantined=[hottest + 3])
+    assert hottest + 3 not in get_blocks(*writes)
+    assert count_hottest_block(*writes)[1] == pytest.approx(write_count, rel=0.05)
 
 
 def test_full_disk_sends_writes_to_holes_of_its_replica_set():

@@ -27,6 +27,7 @@ from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import Disk
 from stamphunt.targets.control import serve_replica_probe, serve_target_control
 from stamphunt.targets.registry import load_adapter
+from stamphunt.targets.spot_reader import SpotReader
 from stamphunt.workload.client import run_client
 from stamphunt.workload.prefill import serve_prefill
 from stamphunt.workload.relay import run_relay
@@ -142,4 +143,5 @@ async def _run_kind(run: MachineRun, process: Process, context: NodeContext, wri
             target = adapter(context)
             serve_replica_probe(context, target)
             serve_scanner(context, target)
+            SpotReader(context, target)
     await asyncio.Event().wait()

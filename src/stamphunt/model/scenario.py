@@ -73,6 +73,7 @@ class WorkloadSettings(Section, frozen=True, kw_only=True):
     operation_timeout: Duration = 1.0
     aimed_read_fraction: Fraction = 0.8  # of all reads
     steering_fraction: Fraction = 0.8  # of the ranges that a fault affected
+    spot_checks_per_second: float = 200  # per host: writes whose replicas are compared at once
     phases: list[Phase] = []
 
 

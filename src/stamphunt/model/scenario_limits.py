@@ -106,6 +106,7 @@ def _check_workload(scenario: Scenario) -> None:
     _check_range("workload.file_count", workload.file_count, 1, MAX_FILE_COUNT)
     _check_whole_blocks("workload.file_size", workload.file_size, scenario.block_size)
     _check_range("workload.block_writes_per_second", workload.block_writes_per_second, 0, 1e9)
+    _check_range("workload.spot_checks_per_second", workload.spot_checks_per_second, 0, 1e5)
     _check_range("workload.zipf_exponent", workload.zipf_exponent, 0, 10)
     _check_range("workload.operation_timeout", workload.operation_timeout, 0.001, 3600, " s")
     max_size = min(MAX_REQUEST_SIZE, workload.file_size)

@@ -65,3 +65,11 @@ class DirectoryReplicaReader:
                     f"directory {self._marker_path} is not available: {error.strerror}"
                 ) from error
             raise
+
+    def read_cached(self, path: str, offset: int, length: int) -> bytes:
+        descriptor = os.open(f"{self.root}/{path}", os.O_RDONLY)
+        try:
+            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
+            return os.pread(descriptor, length, offset)
+        finally:
+            os.close(descriptor)

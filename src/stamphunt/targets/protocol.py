@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from pathlib import Path
-from typing import Any, ClassVar, Protocol
+from typing import Any, ClassVar, Protocol, runtime_checkable
 
 import numpy as np
 
@@ -90,6 +90,14 @@ class ReplicaReader(Protocol):
         Raises FileNotFoundError if the server does not have the file, and ReplicaUnavailableError
         if its storage as a whole is absent.
         """
+
+
+@runtime_checkable
+class CachedReplicaReader(Protocol):
+    """An optional method of a ReplicaReader. Without it there are no spot checks."""
+
+    def read_cached(self, path: str, offset: int, length: int) -> bytes:
+        """Read through the page cache, without making anything durable. Raises OSError."""
 
 
 class ReplicaUnavailableError(Exception):

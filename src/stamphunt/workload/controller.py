@@ -20,10 +20,14 @@ from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.connection import Connection
 from stamphunt.workload.fault_policy import FaultPolicy
 from stamphunt.workload.messages import (
+    MAX_QUARANTINED_BLOCKS,
+    QUARANTINE,
+    QUARANTINE_LEASE_SECONDS,
     SYNC,
     SYNC_INTERVAL_SECONDS,
     LoadControl,
     LoadCounts,
+    QuarantineUpdate,
     RelayControl,
     RelayStatus,
 )
@@ -73,6 +77,7 @@ class LoadController:
         self._control = RelayControl(version=0, load=LoadControl(), active_faults={})
         self._poll_ended = asyncio.Event()
         self._statuses: dict[int, RelayStatus] = {}
+        self._quarantine_expiries: dict[int, float] = {}  # by address
         self._interval = _Interval()
         self._offered_until = time.monotonic()
         self._fault_block_writes = Counter({e.id: e.block_writes for e in faults.get_events()})
@@ -81,6 +86,7 @@ class LoadController:
         self.journal_wait_max_seconds = 0.0
         self._refresh_control()
         context.network.register(SYNC, self._handle_sync)
+        context.network.register(QUARANTINE, self._handle_quarantine)
 
     async def run(self) -> None:
         while True:
@@ -156,6 +162,10 @@ class LoadController:
     def _refresh_control(self) -> None:
         policy, phase = self._policy, self._phase
         policy.refresh_events()
+        now = time.monotonic()
+        self._quarantine_expiries = {
+            address: expiry for address, expiry in self._quarantine_expiries.items() if expiry > now
+        }
         # Without load, faults change nothing for clients, so idle clients get no messages.
         load = LoadControl(drain_token=self._drain_token)
         if phase is not None:
@@ -165,11 +175,16 @@ class LoadController:
                 files=phase.files or (0, self._workload.file_count - 1),
                 full_sets=policy.get_full_sets(),
                 steering_salts=policy.get_steering_salts(self._get_unaudited_faults()),
+                quarantined=sorted(self._quarantine_expiries),
                 unsettled_sets=policy.get_unsettled_sets(),
                 unsettled_hosts=policy.get_unsettled_hosts(),
             )
         control = structs.replace(
-            self._control, load=load, active_faults=policy.get_active_faults()
+            self._control,
+            load=load,
+            active_faults=policy.get_active_faults(),
+            faulty_servers=policy.get_faulty_servers(),
+            healing_servers=policy.get_healing_servers(),
         )
         if control != self._control or not control.version:
             control.version = _create_token()
@@ -194,6 +209,17 @@ class LoadController:
         if not status.control_version:
             return structs.replace(self._control, placement=self._placement)
         return None if status.control_version == self._control.version else self._control
+
+    def _handle_quarantine(self, update: QuarantineUpdate, _: Connection) -> None:
+        expiries = self._quarantine_expiries
+        for address in update.released:
+            expiries.pop(address, None)
+        previous_count = len(expiries)
+        for address in update.held:
+            if address in expiries or len(expiries) < MAX_QUARANTINED_BLOCKS:
+                expiries[address] = time.monotonic() + QUARANTINE_LEASE_SECONDS
+        if len(expiries) > previous_count:
+            self._refresh_control()
 
     def _add_counts(self, counts: LoadCounts) -> None:
         interval = self._interval

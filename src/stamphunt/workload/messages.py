@@ -13,6 +13,8 @@ from stamphunt.transport.method import Method
 SYNC_INTERVAL_SECONDS = 0.25
 HEARTBEAT_INTERVAL_SECONDS = 2.0
 CONTROL_TIMEOUT_SECONDS = 8.0
+QUARANTINE_LEASE_SECONDS = 4.0
+MAX_QUARANTINED_BLOCKS = 1024
 
 Hint = tuple[int, int]  # the address and block count of an aimed read
 
@@ -26,6 +28,7 @@ class LoadControl(Struct, frozen=True, kw_only=True):
     drain_token: int = 0  # if not 0, a client reports it once its operations have ended
     full_sets: list[int] = []  # a server's disk is full
     steering_salts: dict[int, list[int]] = {}  # by replica set: one salt per unaudited fault
+    quarantined: list[int] = []  # ascending addresses that writes avoid
     # Where a fault is active, or ended less than `late_write_window` ago.
     unsettled_sets: list[int] = []
     unsettled_hosts: list[int] = []
@@ -93,10 +96,17 @@ class RelayStatus(Struct, kw_only=True):
 
 
 class RelayControl(Struct, kw_only=True):
-    version: int  # names `load` and `active_faults`
+    version: int  # names all fields but `placement`
     load: LoadControl
     active_faults: dict[str, list[int]]  # affected replica sets by event ID
+    faulty_servers: list[int] = []
+    healing_servers: list[int] = []  # within the heal window of a fault that has ended
     placement: Placement | None = None  # only if the relay's control_version was 0
+
+
+class QuarantineUpdate(Struct, array_like=True):
+    held: list[int]  # addresses to quarantine for the next QUARANTINE_LEASE_SECONDS
+    released: list[int]
 
 
 # Client to relay. REGISTER carries the client index.
@@ -107,6 +117,8 @@ CONFIRM: Method[Confirmation, None] = Method("workload.confirm", Confirmation, N
 UPDATE: Method[ControlUpdate, None] = Method("workload.update", ControlUpdate, None)
 # Relay to the next relay: ranges that were just written.
 OFFER_HINTS: Method[list[Hint], None] = Method("workload.offer_hints", list[Hint], None)
+# Relay to coordinator.
+QUARANTINE: Method[QuarantineUpdate, None] = Method("workload.quarantine", QuarantineUpdate, None)
 # Relay to coordinator: a long poll. The reply is None if the control is unchanged.
 SYNC: Method[RelayStatus, RelayControl | None] = Method(
     "workload.sync", RelayStatus, RelayControl | None

@@ -45,7 +45,7 @@ _HOLE_PROBABILITY = 0.5
 
 _INTEGER_SETTINGS = (
     "key next_sequence first_file last_file file_blocks prefill_blocks unit_blocks units_per_file "
-    "min_write_blocks max_write_blocks min_read_blocks max_read_blocks steering_blocks has_faults"
+    "min_write_blocks max_write_blocks min_read_blocks max_read_blocks steering_blocks is_steered"
 )
 _FLOAT_SETTINGS = (
     "exponent first_area last_area squeeze write_probability hint_probability "
@@ -75,6 +75,7 @@ class Planner:
         self._generator = np.array([seed], np.uint64)
         self._placement_table = np.zeros(1, np.int64)
         self._set_states = np.zeros((1, _IS_FULL + 1), np.int64)
+        self._quarantined = np.zeros(0, np.int64)
         self._settings = np.zeros(1, _SETTINGS_DTYPE)
         self._update_settings(
             key=random.Random(scenario.seed).getrandbits(62),
@@ -109,9 +110,10 @@ class Planner:
             squeeze=squeeze,
             unit_blocks=placement.unit_blocks,
             units_per_file=placement.units_per_file,
-            has_faults=bool(control.full_sets or control.steering_salts),
+            is_steered=bool(control.full_sets or control.steering_salts or control.quarantined),
         )
         self._placement_table = placement.table
+        self._quarantined = np.array(control.quarantined, np.int64)
         self._set_states = np.zeros((len(placement.replica_sets), _IS_FULL + 1), np.int64)
         self._set_states[control.full_sets, _IS_FULL] = 1
         for set_index, salts in control.steering_salts.items():
@@ -129,6 +131,7 @@ class Planner:
             self._generator,
             self._placement_table,
             self._set_states,
+            self._quarantined,
             follow_ups.rows,
             follow_ups.count,
             arrival_count,
@@ -178,11 +181,22 @@ def _is_avoided(
 
 
 @njit(cache=True)
+def _is_quarantined(quarantined: Int64Array, start: int, end: int) -> bool:
+    """Return whether the ascending array `quarantined` has an address in [start, end)."""
+    low, high = 0, len(quarantined)
+    while low < high:
+        middle = (low + high) // 2
+        low, high = (middle + 1, high) if quarantined[middle] < start else (low, middle)
+    return low < len(quarantined) and bool(quarantined[low] < end)
+
+
+@njit(cache=True)
 def _draw_range(
     settings: np.void,
     generator: WordArray,
     placement_table: Int64Array,
     set_states: Int64Array,
+    quarantined: Int64Array,
     kind: int,
 ) -> tuple[int, int]:
     """Return (address, block count). Writes without a read before them go to the rarer ranks."""
@@ -201,8 +215,12 @@ def _draw_range(
     # skew, and the last attempt is used in any case, so that no set of faults stops the load.
     for attempt in range(_STEERING_ATTEMPTS):
         address = _locate_range(settings, rank, attempt, lead, count)
-        if kind == READ or not settings["has_faults"]:
+        if kind == READ or not settings["is_steered"]:
             return address, count
+        # All ranges of a rank leave a quarantined block together, or the skew would fall.
+        center, reach = _locate_range(settings, rank, attempt, 0, 1), settings["max_write_blocks"]
+        if _is_quarantined(quarantined, center - reach + 1, center + reach):
+            continue
         if not _is_avoided(settings, placement_table, set_states, address, count):
             break
     set_index = _get_set_index(settings, placement_table, address)
@@ -214,6 +232,7 @@ def _draw_range(
             hole = file_index << FILE_SHIFT | draw_integer(generator, first_hole, last_hole)
             if set_states[_get_set_index(settings, placement_table, hole), _IS_FULL] and (
                 not _is_avoided(settings, placement_table, set_states, hole, count)
+                and not _is_quarantined(quarantined, hole, hole + count)
             ):
                 return hole, count
     return address, count
@@ -225,6 +244,7 @@ def _plan_requests(
     generator: WordArray,
     placement_table: Int64Array,
     set_states: Int64Array,
+    quarantined: Int64Array,
     follow_ups: Int64Array,
     follow_up_count: int,
     arrival_count: int,
@@ -240,6 +260,8 @@ def _plan_requests(
             row = follow_ups[used_follow_ups]
             kind, address, block_count, scheduled = row[0], row[1], row[2], row[3]
             used_follow_ups += 1
+            if kind == WRITE and _is_quarantined(quarantined, address, address + block_count):
+                address = ANY_ADDRESS
         elif used_arrivals < arrival_count:
             kind, address, block_count, scheduled = READ, ANY_ADDRESS, 0, scheduled_microseconds
             used_arrivals += 1
@@ -254,7 +276,7 @@ def _plan_requests(
             break
         if address == ANY_ADDRESS:
             address, block_count = _draw_range(
-                settings, generator, placement_table, set_states, kind
+                settings, generator, placement_table, set_states, quarantined, kind
             )
         total_blocks += block_count
         table[ADDRESS, index] = address

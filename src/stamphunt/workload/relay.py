@@ -43,6 +43,7 @@ from stamphunt.workload.messages import (
 )
 from stamphunt.workload.mix import compute_mix
 from stamphunt.workload.relay_kernels import group_by_shard
+from stamphunt.workload.spot_checks import SpotChecker
 from stamphunt.workload.statistics import RelayStatistics
 
 _MAX_GROUP_BYTES = 1 << 20
@@ -95,6 +96,7 @@ class Relay:
         self._shard_ends = np.zeros(context.spec.layout.shard_count, np.int64)
         self._statistics = RelayStatistics()
         self._hints = HintQueue(compute_mix(workload))
+        self.spot_checker = SpotChecker(context)
         self._next_relay: Connection | None = None
         self._control = RelayControl(version=0, load=LoadControl(), active_faults={})
         self._placement: Placement | None = None
@@ -111,7 +113,10 @@ class Relay:
             tasks.create_task(self._synchronize_control())
             if self._context.spec.scenario.workload.host_count > 1:
                 tasks.create_task(self._connect_next_relay())
-            await self._failure
+            try:
+                await self._failure
+            finally:
+                self.spot_checker.close()
 
     def _register_metrics(self) -> None:
         metrics, blocks = self._context.metrics, self._statistics.kind_blocks
@@ -123,6 +128,11 @@ class Relay:
         ):
             description = f"Blocks in {kind.name} records of this host"
             metrics.add_counter(f"relay_{name}", description, partial(blocks.item, kind.value))
+        checker = self.spot_checker
+        metrics.add_counter("relay_spot_checks", "Spot checks", lambda: checker.check_count)
+        metrics.add_gauge(
+            "relay_quarantined_blocks", "Blocks that writes avoid", lambda: len(checker.quarantined)
+        )
         metrics.add_gauge("relay_clients", "Connected clients", lambda: len(self._clients))
         metrics.add_gauge(
             "relay_pending_groups", "Batches that wait for the journal", lambda: len(self._groups)
@@ -182,6 +192,7 @@ class Relay:
                 self._append_records(shard, grouped[start:end]).add_done_callback(handle_append)
                 start = end
         self._statistics.add_records(records)
+        self.spot_checker.observe_records(records)
         if hints := self._hints.observe_records(records, time.monotonic()):
             self._offer_hints(hints)
 
@@ -272,6 +283,7 @@ class Relay:
         self._statistics.set_active_faults(self._placement, control.active_faults)
         faulty_sets = itertools.chain.from_iterable(control.active_faults.values())
         self._hints.set_faulty_sets(self._placement, faulty_sets)
+        self.spot_checker.apply_control(control, self._placement)
         if control.placement is not None or control.load != previous.load:
             for client in self._clients_by_connection.values():
                 self._update_client(client, control.load, control.placement)
