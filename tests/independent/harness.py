@@ -4,6 +4,7 @@ import base64
 import contextlib
 import json
 import os
+import subprocess
 import time
 from collections import Counter
 from pathlib import Path
@@ -76,6 +77,16 @@ class RecordedRun(Run):
             environment.update(STORE_SOCKET=str(store.socket_path), STORE_ROOT=str(store.root))
         super().__init__(parent_directory, environment=environment)
 
+    def __exit__(self, *_):
+        """A run that hangs may ignore SIGTERM."""
+        if self.process and self.process.poll() is None:
+            self.process.terminate()
+            try:
+                self.process.wait(30)
+            except subprocess.TimeoutExpired:
+                self.process.kill()
+                self.process.wait()
+
     def start_scenario(self, settings, *arguments):
         defaults = {
             "target": {"adapter": "recorded_reference", "server_count": 5},
@@ -106,6 +117,7 @@ class RecordedRun(Run):
         self.start("--resume")
 
     def load_results(self, expected_verdict):
+        wait_until(lambda: self.process.poll() is not None, timeout_seconds=240)
         self.verdict = self.wait_for_verdict(expected_verdict)
         self.exit_time = time.monotonic()
         self.record = oracle.load_record(self.record_directory)

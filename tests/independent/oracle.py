@@ -141,9 +141,9 @@ def find_false_outcomes(record, history):
     violations = []
     for key, events in index_events(history).items():
         item = operations.get(key)
-        if event := events.get("ok"):
-            if not (item and item.status == "OK" and _is_equal_content(event, item, written)):
-                violations.append(f"{event} contradicts {item}")
+        event = events.get("ok")
+        if event and not (item and item.status == "OK" and _is_equal_content(event, item, written)):
+            violations.append(f"{event} contradicts {item}")
         event = events.get("fail")
         if event and event["f"] == "write" and item and item.status != "REFUSED":
             violations.append(f"{event} contradicts {item}")
@@ -191,12 +191,11 @@ def find_order_contradictions(record, history):
         if not (item := operations.get(get_key(event))):
             continue
         previous = last_ended.get(item.key[:2])
-        if event["type"] == "invoke":
-            if previous and previous.end > item.begin:
-                violations.append(f"{previous} ends before {item} begins only in the journal")
-        elif event["type"] == "ok" or (event["type"] == "fail" and item.is_write):
-            if not previous or item.end > previous.end:
-                last_ended[item.key[:2]] = item
+        if event["type"] == "invoke" and previous and previous.end > item.begin:
+            violations.append(f"{previous} ends before {item} begins only in the journal")
+        is_end = event["type"] == "ok" or (event["type"] == "fail" and item.is_write)
+        if is_end and (not previous or item.end > previous.end):
+            last_ended[item.key[:2]] = item
     return violations
 
 
@@ -224,9 +223,9 @@ def find_unjournaled_store_writes(received_writes, record, history):
         key = get_key(event)
         if event["type"] == "fence":
             fenced_times[key[:2]] = max(fenced_times[key[:2]], times.get(key, 0))
-        elif event["type"] == "invoke" and key in operations:
-            if operations[key].begin < fenced_times[key[:2]]:
-                violations.append(f"{operations[key]} began before a fenced write arrived")
+        item = operations.get(key)
+        if event["type"] == "invoke" and item and item.begin < fenced_times[key[:2]]:
+            violations.append(f"{item} began before a fenced write arrived")
     return violations
 
 

@@ -1,6 +1,7 @@
 """Each single misbehavior of a store is reported exactly, also when the checker fails with it."""
 
 import json
+import os
 import time
 
 import pytest
@@ -117,3 +118,27 @@ def test_lagging_replica_is_pending_until_the_heal_window_has_passed(tmp_path, o
     for finding in findings:
         wrong = [item["server"] for item in finding["replicas"] if item["state"] != "correct"]
         assert (finding["kind"], wrong) == ("replica_mismatch", ["replica-2"])
+
+
+def append_garbage(path, _):
+    with path.open("ab") as file:
+        file.write(b"garbage" * 1000)
+
+
+def remove_last_byte(path, _):
+    os.truncate(path, path.stat().st_size - 1)
+
+
+def replace_with_symbolic_link(path, other_replica_path):
+    path.unlink()
+    path.symlink_to(other_replica_path)
+
+
+@pytest.mark.parametrize("damage", [append_garbage, remove_last_byte, replace_with_symbolic_link])
+def test_replica_file_that_is_not_an_equal_copy_does_not_pass(tmp_path, damage):
+    settings = {"duration": "3s", "workload": {"phases": [{"files": [0, 2]}]}}
+    with DirectoryStore(tmp_path / "store") as store, RecordedRun(tmp_path, store) as run:
+        run.start_scenario(settings)
+        run.wait_for_phase("load")
+        damage(*(next(store.root.glob(f"replica-{index}/*/f3")) for index in (1, 0)))
+        assert run.process.wait() in (1, 3)

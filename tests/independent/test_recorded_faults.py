@@ -90,3 +90,20 @@ def test_resumed_run_keeps_its_history(tmp_path):
             run.wait_for_load_seconds(seconds)
             run.kill_and_resume()
         run.check_passing_run()
+
+
+def test_resume_during_a_client_host_fault_continues(tmp_path):
+    faults = [make_fault(1, "kill", "client", [1], 3)]
+    with DirectoryStore(tmp_path / "store") as store, RecordedRun(tmp_path, store) as run:
+        run.start_scenario({"duration": "5s", "faults": faults})
+        run.wait_for_load_seconds(2)
+        run.kill_and_resume()
+        run.wait_for_load_seconds(4.5)
+        run.check_passing_run()
+
+
+def test_other_client_host_reads_back_for_one_that_stays_paused(tmp_path):
+    faults = [make_fault(2, "pause", "client", [0], "forever")]
+    with DirectoryStore(tmp_path / "store") as store, RecordedRun(tmp_path, store) as run:
+        run.start_scenario({"duration": "4s", "faults": faults})
+        run.wait_for_verdict("pass")
