@@ -1,6 +1,9 @@
-"""The etcd key through which the machines of a cluster learn which run to take part in."""
+"""The etcd keys through which the machines of a cluster learn which run to take part in."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import closing
+from typing import TypeVar
 
 from msgspec import Struct, msgpack
 
@@ -11,47 +14,78 @@ from stamphunt.metadata.store import MetadataUnavailableError
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.run import RunSpec
 
-ANNOUNCEMENT_KEY = "current"
+T = TypeVar("T")
 
+_KEY = "current"
 _TIMEOUT_SECONDS = 15.0
 
 
 class Announcement(Struct):
-    spec: RunSpec
+    """Every machine polls it, so the run's description is in a key of its own."""
+
+    run_id: int
     # After the run, machines keep only the history nodes up, which answer `explain`.
     is_running: bool
     is_verify: bool = False
 
 
-def read_announcement(cluster: Cluster) -> Announcement | None:
-    """Return the cluster's current or last run. Leaves no thread behind."""
-    value = _exchange_value(cluster, None)
-    return None if value is None else msgpack.decode(value, type=Announcement)
+class Announcer:
+    """Methods block, and raise ConfigurationError if etcd stays unavailable."""
 
+    def __init__(self, cluster: Cluster) -> None:
+        self._urls = cluster.etcd
+        self._store = open_etcd(cluster)
 
-def write_announcement(cluster: Cluster, announcement: Announcement) -> None:
-    _exchange_value(cluster, msgpack.encode(announcement))
+    def read_announcement(self) -> Announcement | None:
+        """Return the cluster's current or last run."""
+        entry = self._retry_request(lambda: self._store.get(_KEY))
+        return msgpack.decode(entry.value, type=Announcement) if entry else None
 
+    def read_spec(self, announcement: Announcement) -> RunSpec:
+        entry = self._retry_request(lambda: self._store.get(f"{announcement.run_id:016x}/spec"))
+        if entry is None:
+            raise ConfigurationError(f"run {announcement.run_id:016x} was deleted from etcd")
+        return msgpack.decode(entry.value, type=RunSpec)
 
-def _exchange_value(cluster: Cluster, new_value: bytes | None) -> bytes | None:
-    store = open_etcd(cluster)
-    last_error = "no reply"
+    def announce_run(self, spec: RunSpec, is_running: bool, is_verify: bool = False) -> None:
+        run_id = spec.layout.run_id
+        announcement = Announcement(run_id, is_running, is_verify)
+        self._retry_request(lambda: self._store.put(f"{run_id:016x}/spec", msgpack.encode(spec)))
+        self._retry_request(lambda: self._store.put(_KEY, msgpack.encode(announcement)))
 
-    async def exchange_once() -> bytes | None:
-        nonlocal last_error
+    def close(self) -> None:
+        self._store.close()
+
+    def _retry_request(self, request: Callable[[], Awaitable[T]]) -> T:
+        last_error = "no reply"
+
+        async def send_request() -> T:
+            nonlocal last_error
+            try:
+                return await request()
+            except MetadataUnavailableError as error:
+                last_error = str(error)
+                raise
+
         try:
-            if new_value is not None:
-                await store.put(ANNOUNCEMENT_KEY, new_value)
-                return new_value
-            entry = await store.get(ANNOUNCEMENT_KEY)
-        except MetadataUnavailableError as error:
-            last_error = str(error)
-            raise
-        return entry.value if entry else None
+            return asyncio.run(
+                asyncio.wait_for(retry_until_available(send_request), _TIMEOUT_SECONDS)
+            )
+        except TimeoutError:
+            raise ConfigurationError(f"etcd = {self._urls} is unavailable: {last_error}") from None
 
-    try:
-        return asyncio.run(asyncio.wait_for(retry_until_available(exchange_once), _TIMEOUT_SECONDS))
-    except TimeoutError:
-        raise ConfigurationError(f"etcd = {cluster.etcd} is unavailable: {last_error}") from None
-    finally:
-        store.close()
+
+def read_current_run(cluster: Cluster) -> tuple[RunSpec, bool] | None:
+    """Return the cluster's current or last run, and whether it is running."""
+    with closing(Announcer(cluster)) as announcer:
+        announcement = announcer.read_announcement()
+        return (
+            (announcer.read_spec(announcement), announcement.is_running) if announcement else None
+        )
+
+
+def announce_run(
+    cluster: Cluster, spec: RunSpec, is_running: bool, is_verify: bool = False
+) -> None:
+    with closing(Announcer(cluster)) as announcer:
+        announcer.announce_run(spec, is_running, is_verify)

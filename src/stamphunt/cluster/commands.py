@@ -9,7 +9,7 @@ from pathlib import Path
 
 from stamphunt.cluster import run_directory as files
 from stamphunt.cluster.agent import run_agent
-from stamphunt.cluster.announcement import Announcement, read_announcement, write_announcement
+from stamphunt.cluster.announcement import announce_run, read_current_run
 from stamphunt.cluster.cluster_file import Cluster, load_cluster
 from stamphunt.cluster.machine import MachineRun
 from stamphunt.cluster.plan import assign_local_endpoints, plan_run
@@ -103,15 +103,15 @@ def _check_cluster_is_free(cluster: Cluster | None, spec: RunSpec) -> None:
     if cluster is None:
         return
     cluster.load_credentials()
-    current = read_announcement(cluster)
-    if current and current.is_running and current.spec.layout.run_id != spec.layout.run_id:
-        endpoint = current.spec.endpoints["agent-0"]
+    current, is_running = read_current_run(cluster) or (spec, False)
+    if is_running and current.layout.run_id != spec.layout.run_id:
+        endpoint = current.endpoints["agent-0"]
         with (
             contextlib.suppress(OSError),
             socket.create_connection((endpoint.host, endpoint.port), 3),
         ):
             raise ConfigurationError(
-                f"cluster {cluster.name!r} is busy with run {current.spec.layout.run_id:016x}"
+                f"cluster {cluster.name!r} is busy with run {current.layout.run_id:016x}"
             )
 
 
@@ -152,13 +152,13 @@ def _execute_run(run: MachineRun, config: HostConfig, on_status: StatusCallback)
         if run.cluster is None:
             enter_fault_namespaces(run.spec)
         else:
-            write_announcement(run.cluster, Announcement(run.spec, True, run.is_verify))
+            announce_run(run.cluster, run.spec, True, run.is_verify)
         with contextlib.suppress(KeyboardInterrupt):
             run_agent(run, config, watch_status)
     finally:
         if run.cluster is not None:
             with contextlib.suppress(ConfigurationError):
-                write_announcement(run.cluster, Announcement(run.spec, False))
+                announce_run(run.cluster, run.spec, False)
     if not _has_finished(results):
         status = mark_as_stopped(read_json(status_path, Verdict))
         files.write_json(results / files.VERDICT_FILE, status)

@@ -170,6 +170,7 @@ class Coordinator:
         ):
             if self._state.phase == "prefill":
                 await self._wait_for_clients(controller)
+                await self._history.wait_for_judges()
                 await self._enter_phase("load")
             if self._state.phase == "load":
                 async with _run_in_background(

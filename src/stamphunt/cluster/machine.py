@@ -1,6 +1,6 @@
 """What all processes of one run on one machine have in common."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from stamphunt.cluster.cluster_file import Cluster
@@ -28,7 +28,9 @@ class MachineRun:
         """Connections of a local run start at the address of process `source_name`."""
         endpoints = self.spec.endpoints
         source_host = endpoints[source_name].host if source_name and not self.cluster else None
-        network = Network(endpoints, self.credentials, source_host)
+        # The runs of a cluster use the same ports, and machines change over at different moments.
+        token = b"%s/%x" % (self.credentials.token, self.spec.layout.run_id)
+        network = Network(endpoints, replace(self.credentials, token=token), source_host)
         metadata: MetadataStore
         if self.cluster is None:
             metadata = RemoteStore(network, METADATA_PROCESS)

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from stamphunt.cluster import protocol
 from stamphunt.cluster.agent import STOP_SIGNALS, run_agent
-from stamphunt.cluster.announcement import Announcement, read_announcement
+from stamphunt.cluster.announcement import Announcement, Announcer
 from stamphunt.cluster.cluster_file import Cluster, load_cluster
 from stamphunt.cluster.entry_points import start_listening
 from stamphunt.cluster.machine import MachineRun
@@ -23,6 +23,7 @@ from stamphunt.faults.host_config import HostConfig, load_host_config
 from stamphunt.faults.validation import check_faults
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.roles import ROLES
+from stamphunt.model.run import RunSpec
 from stamphunt.runtime.disk import Disk
 from stamphunt.targets.registry import load_adapter
 
@@ -47,18 +48,21 @@ def run_node(
     for number in STOP_SIGNALS:
         signal.signal(number, lambda received, _: stop_signals.append(received))
     logger.info("waiting for a run")
+    announcer = Announcer(cluster)
     announced: Announcement | None = None
     agent: BaseProcess | None = None
     try:
         while not stop_signals:
             try:
-                latest = read_announcement(cluster)
+                latest = announcer.read_announcement()
+                if latest and latest != announced:
+                    spec = announcer.read_spec(latest)
             except ConfigurationError as error:
                 logger.warning("%s", error)
                 latest = announced
-            if latest != announced or (agent is not None and not agent.is_alive()):
+            if latest and (latest != announced or (agent is not None and not agent.is_alive())):
                 _stop_agent(agent)
-                announced, agent = latest, _start_agent(cluster, machine_name, config, latest)
+                announced, agent = latest, _start_agent(cluster, machine_name, config, latest, spec)
             inputs = [sys.stdin] if stop_on_end_of_input else []
             if select.select(inputs, [], [], _POLL_INTERVAL_SECONDS)[0] and not os.read(0, 4096):
                 break
@@ -67,11 +71,14 @@ def run_node(
 
 
 def _start_agent(
-    cluster: Cluster, machine_name: str, config: HostConfig, announcement: Announcement | None
+    cluster: Cluster,
+    machine_name: str,
+    config: HostConfig,
+    announcement: Announcement,
+    spec: RunSpec,
 ) -> BaseProcess | None:
-    if announcement is None or machine_name not in announcement.spec.machine_names:
+    if machine_name not in spec.machine_names:
         return None
-    spec = announcement.spec
     run = MachineRun(
         spec=spec,
         index=spec.machine_names.index(machine_name),

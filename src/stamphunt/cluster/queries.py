@@ -8,7 +8,7 @@ from typing import TypeVar
 from msgspec import msgpack
 
 from stamphunt.cluster import protocol
-from stamphunt.cluster.announcement import read_announcement
+from stamphunt.cluster.announcement import read_current_run
 from stamphunt.cluster.cluster_file import load_cluster
 from stamphunt.cluster.machine import MachineRun
 from stamphunt.cluster.run_directory import CLUSTER_LINK, get_running_pid, read_spec
@@ -80,13 +80,12 @@ def record_fault(location: Path, begin: bool, server: str) -> FaultEvent:
 def _locate_cluster_run(cluster_file: Path) -> tuple[MachineRun, bool]:
     cluster = load_cluster(cluster_file)
     credentials = cluster.load_credentials()
-    announcement = read_announcement(cluster)
-    if announcement is None:
+    current = read_current_run(cluster)
+    if current is None:
         raise ConfigurationError(f"no run has been started on the cluster in {cluster_file}")
-    run = MachineRun(
-        spec=announcement.spec, index=0, directory=Path(), credentials=credentials, cluster=cluster
-    )
-    return run, announcement.is_running
+    spec, is_running = current
+    run = MachineRun(spec=spec, index=0, directory=Path(), credentials=credentials, cluster=cluster)
+    return run, is_running
 
 
 def _locate_live_run(location: Path) -> MachineRun | None:

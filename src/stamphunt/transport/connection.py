@@ -169,7 +169,7 @@ class Connection(asyncio.Protocol):
         elif hmac.compare_digest(body, self._token):
             self._authenticated = True
         else:
-            self._refuse_peer("wrong credentials")
+            self._refuse_peer("wrong credentials, or those of another run")
 
     def _handle_request(self, request_id: int | None, method_id: int, body: memoryview) -> None:
         if method_id not in self._handlers:
