@@ -23,11 +23,14 @@ from stamphunt.filestore.messages import (
 )
 from stamphunt.filestore.topology import Topology, get_server_name
 from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.latency import AdaptiveTimeout
 from stamphunt.transport.connection import Connection
 from stamphunt.transport.method import ConnectError, RpcError
 
 _CONNECT_TIMEOUT_SECONDS = 1.0
-_SUSPICION_SECONDS = 0.2  # without a reply, before the other replicas are asked for the primary
+# Without a reply, before the other replicas are asked for the primary. It grows with the latency,
+# because those queries add load; see journal/scale-suspicion.md.
+_SUSPICION_SECONDS = 0.2
 _REPLY_TIMEOUT_SECONDS = 30.0
 _RETRY_TIMEOUT_SECONDS = 5.0  # after this, an operation that must be sent again fails instead
 _MIN_LOCATE_SECONDS = 0.05
@@ -46,7 +49,8 @@ class _Entry(NamedTuple):
 class _Route:
     """The queue of one group. One batch is in flight, so batches grow with the load."""
 
-    def __init__(self, context: NodeContext, members: list[int]) -> None:
+    def __init__(self, context: NodeContext, members: list[int], timeout: AdaptiveTimeout) -> None:
+        self._suspicion_timeout = timeout
         self._network = context.network
         self._block_size = context.spec.layout.block_size
         self._members = members
@@ -64,7 +68,8 @@ class _Route:
         while True:
             await self.has_queued.wait()
             batch = self._take_batch()
-            timer = loop.call_later(_SUSPICION_SECONDS, self._start_watcher)
+            timer = loop.call_later(self._suspicion_timeout.seconds, self._start_watcher)
+            sent_at = loop.time()
             results = await self._send_batch([entry.operation for entry in batch])
             timer.cancel()
             if self._watcher is not None:
@@ -78,6 +83,7 @@ class _Route:
                 locate_seconds = min(2 * locate_seconds, _MAX_LOCATE_SECONDS)
             else:
                 locate_seconds = _MIN_LOCATE_SECONDS
+                self._suspicion_timeout.add_sample(loop.time() - sent_at)
             if not self.queue:
                 self.has_queued.clear()
 
@@ -208,7 +214,9 @@ async def _connect_to_servers(context: NodeContext) -> None:
 
 
 async def run_gateway(context: NodeContext) -> None:
-    routes = [_Route(context, members) for members in Topology(context.spec).compute_groups()]
+    timeout = AdaptiveTimeout(_SUSPICION_SECONDS / 2, _SUSPICION_SECONDS)
+    groups = Topology(context.spec).compute_groups()
+    routes = [_Route(context, members, timeout) for members in groups]
 
     def enqueue_operations(operations: list[Operation], session: Connection) -> None:
         deadline = time.monotonic() + _RETRY_TIMEOUT_SECONDS

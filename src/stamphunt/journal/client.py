@@ -24,6 +24,7 @@ from stamphunt.journal.protocol import (
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.records import RECORD_DTYPE, RECORD_SIZE
 from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.latency import AdaptiveTimeout
 from stamphunt.transport.connection import MAX_FRAME_BYTES, Connection
 from stamphunt.transport.method import RemoteError, RpcError
 
@@ -35,6 +36,8 @@ DEFAULT_MAX_RECORDS = 1 << 16
 _MAX_REQUESTS_IN_FLIGHT = 4
 _COALESCED_BYTES = 256 << 10
 # A leader that is silent for this long keeps its requests, but the client looks for a successor.
+# A search asks every node, so for appends the time grows with their latency; see
+# journal/scale-suspicion.md.
 _STALL_SECONDS = 0.2
 _MAX_POLL_SECONDS = 0.5
 _RETRY_SECONDS = 0.05
@@ -50,7 +53,8 @@ class LogChunk(NamedTuple):
 class JournalClient:
     def __init__(self, context: NodeContext) -> None:
         shard_count = context.spec.layout.shard_count
-        self._shards = [_ShardClient(context, shard) for shard in range(shard_count)]
+        stall_timeout = AdaptiveTimeout(_STALL_SECONDS / 2, _STALL_SECONDS)
+        self._shards = [_ShardClient(context, shard, stall_timeout) for shard in range(shard_count)]
 
     def append(self, shard: int, records: RecordArray) -> asyncio.Future[int]:
         """Append `records` atomically, and resolve with the position of a durable occurrence.
@@ -93,6 +97,11 @@ class JournalClient:
                     position, records, response.committed_position, response.age_seconds
                 )
 
+    async def find_leaders(self) -> None:
+        """Connect to each shard's leader now, so that the first appends do not wait for that."""
+        for shard in range(len(self._shards)):
+            await self.read(shard, 0, max_records=0)
+
     def close(self) -> None:
         """Stop resending, and cancel the futures of unconfirmed appends."""
         for shard in self._shards:
@@ -116,7 +125,8 @@ class _Route:
 
 
 class _ShardClient:
-    def __init__(self, context: NodeContext, shard: int) -> None:
+    def __init__(self, context: NodeContext, shard: int, stall_timeout: AdaptiveTimeout) -> None:
+        self._stall_timeout = stall_timeout
         self._network = context.network
         self._node_count = context.spec.get_node_count("checker")
         self._shard = shard
@@ -205,9 +215,9 @@ class _ShardClient:
             reply = route.connection.call(
                 APPEND, AppendRequest(self._shard, route.epoch, data), None
             )
-            reply.add_done_callback(partial(self._handle_reply, route))
+            reply.add_done_callback(partial(self._handle_reply, route, reply.get_loop().time()))
 
-    def _handle_reply(self, route: _Route, reply: asyncio.Future[int]) -> None:
+    def _handle_reply(self, route: _Route, sent_at: float, reply: asyncio.Future[int]) -> None:
         if error := reply.exception():
             self._end_route(route, route.epoch + isinstance(error, RemoteError))
         elif route is self._route:
@@ -218,6 +228,7 @@ class _ShardClient:
                     future.set_result(position)
                 position += len(data) // RECORD_SIZE
             self._confirmed_count += 1
+            self._stall_timeout.add_sample(reply.get_loop().time() - sent_at)
             self._note_committed(position)
             self._send_queue()
 
@@ -236,7 +247,7 @@ class _ShardClient:
 
     def _start_stall_timer(self) -> None:
         self._stall_timer = asyncio.get_running_loop().call_later(
-            _STALL_SECONDS, self._check_stall, self._confirmed_count
+            self._stall_timeout.seconds, self._check_stall, self._confirmed_count
         )
 
     def _check_stall(self, previous_count: int) -> None:

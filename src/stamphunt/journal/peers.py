@@ -5,10 +5,10 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Any
 
-from stamphunt.journal.latency import AdaptiveTimeout
 from stamphunt.journal.protocol import GET_STATUS, NodeStatus, get_node_name
 from stamphunt.journal.settings import MINIMUM_COPY_COUNT, Settings
 from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.latency import AdaptiveTimeout
 from stamphunt.transport.connection import Connection
 from stamphunt.transport.method import ConnectError, Method, Request, Response, RpcError
 

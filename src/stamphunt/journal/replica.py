@@ -8,7 +8,6 @@ import asyncio
 import logging
 
 from stamphunt.journal.chunk_store import ChunkStore
-from stamphunt.journal.latency import AdaptiveTimeout
 from stamphunt.journal.protocol import (
     FenceRequest,
     FenceResponse,
@@ -23,6 +22,7 @@ from stamphunt.journal.volume import Volume
 from stamphunt.journal.wal import FRAME_OVERHEAD_BYTES, WriteAheadLog
 from stamphunt.model.layout import Layout
 from stamphunt.model.records import RECORD_SIZE
+from stamphunt.runtime.latency import AdaptiveTimeout
 from stamphunt.transport.method import RemoteError
 
 logger = logging.getLogger(__name__)

@@ -56,9 +56,11 @@ AppendRecords = Callable[[int, RecordArray], "asyncio.Future[int]"]
 
 async def run_relay(context: NodeContext) -> None:
     journal = JournalClient(context)
+    search = asyncio.create_task(journal.find_leaders())
     try:
         await Relay(context, journal.append).run()
     finally:
+        search.cancel()
         journal.close()
 
 
