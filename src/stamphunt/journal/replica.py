@@ -148,6 +148,10 @@ class Replica:
             while not self._unwritten:
                 self._write_needed.clear()
                 await self._write_needed.wait()
+            # A commit may block the event loop. The previous group's acknowledgements and
+            # confirmations need two more iterations to reach their sockets.
+            await asyncio.sleep(0)
+            await asyncio.sleep(0)
             self._busy_since = loop.time()
             if self._settings.extent_bytes - used_bytes < _MIN_FRAME_BYTES:
                 extent, used_bytes = await self._take_extent(), 0

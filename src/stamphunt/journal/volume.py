@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shutil
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
@@ -13,6 +14,8 @@ T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
 
 _THREAD_COUNT = 4
+_MAX_INLINE_COMMIT_SECONDS = 0.003
+_MAX_COMMIT_SAMPLE_SECONDS = 1.0
 
 
 class Volume:
@@ -23,16 +26,30 @@ class Volume:
         self._directory = disk.directory / "journal"
         self._commit_executor = ThreadPoolExecutor(1)
         self._executor = ThreadPoolExecutor(_THREAD_COUNT)
+        self._mean_commit_seconds = _MAX_INLINE_COMMIT_SECONDS
 
     def run(self, function: Callable[[*Arguments], T], *arguments: *Arguments) -> asyncio.Future[T]:
         return asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
 
-    def run_commit(
-        self, function: Callable[[*Arguments], T], *arguments: *Arguments
-    ) -> asyncio.Future[T]:
-        """Run on a thread that background work never occupies."""
-        loop = asyncio.get_running_loop()
-        return loop.run_in_executor(self._commit_executor, function, *arguments)
+    async def run_commit(
+        self, function: Callable[[*Arguments], None], *arguments: *Arguments
+    ) -> None:
+        """Run on the event loop while commits are fast, else on a thread reserved for commits.
+
+        Handing the GIL to a thread and back takes longer than a fast disk's fdatasync; see
+        journal/speed-journal.md. If a fast disk stalls, the node is silent as if it were paused.
+        """
+
+        def time_commit() -> None:
+            started_at = time.monotonic()
+            function(*arguments)
+            seconds = min(time.monotonic() - started_at, _MAX_COMMIT_SAMPLE_SECONDS)
+            self._mean_commit_seconds += (seconds - self._mean_commit_seconds) / 16
+
+        if self._mean_commit_seconds < _MAX_INLINE_COMMIT_SECONDS:
+            time_commit()
+        else:
+            await asyncio.get_running_loop().run_in_executor(self._commit_executor, time_commit)
 
     def open_file(self, name: str, create: bool = False) -> File:
         path = self._directory / name
