@@ -16,6 +16,7 @@ import numpy as np
 import zstandard
 from xxhash import xxh3_64_intdigest
 
+from stamphunt.model.arrays import ByteArray
 from stamphunt.model.records import RECORD_SIZE
 
 BLOCK_RECORDS = 4096
@@ -34,15 +35,32 @@ class DamagedChunkError(Exception):
 def encode_chunk(label: str, data: bytes, boundary: int = 0) -> bytes:
     """`boundary` is stored for the caller: the offset of the last known end of an append."""
     rows = np.frombuffer(data, np.uint8).reshape(-1, RECORD_SIZE)
-    compressor = zstandard.ZstdCompressor(level=1)
-    blocks = [
-        compressor.compress(np.ascontiguousarray(rows[start : start + BLOCK_RECORDS].T).data)
-        for start in range(0, len(rows), BLOCK_RECORDS)
-    ]
+    blocks = _compress_blocks(_transpose_blocks(rows))
     entries = [_ENTRY.pack(len(block), xxh3_64_intdigest(block)) for block in blocks]
     index = b"".join([_FIELDS.pack(len(rows), boundary), *entries])
     prefix = _PREFIX.pack(_MAGIC, xxh3_64_intdigest(label.encode() + index))
     return b"".join([prefix, index, *blocks])
+
+
+# These two release the GIL once per chunk, not per block: each time that a background thread takes
+# it back, the event loop waits for two thread wake-ups.
+
+
+def _transpose_blocks(rows: ByteArray) -> list[memoryview]:
+    full_count = len(rows) - len(rows) % BLOCK_RECORDS
+    planes = list(rows[:full_count].reshape(-1, BLOCK_RECORDS, RECORD_SIZE).swapaxes(1, 2).copy())
+    if full_count < len(rows):
+        planes.append(rows[full_count:].T.copy())
+    return [block.data for block in planes]
+
+
+def _compress_blocks(blocks: list[memoryview]) -> list[bytes]:
+    compressor = zstandard.ZstdCompressor(level=1)
+    # Builds of zstandard against a system library lack this method.
+    if not blocks or "multi_compress_to_buffer" not in zstandard.backend_features:
+        return [compressor.compress(block) for block in blocks]
+    frames = compressor.multi_compress_to_buffer([*blocks])
+    return [frames[index].tobytes() for index in range(len(frames))]
 
 
 class ChunkReader:
