@@ -1,6 +1,7 @@
 """The journal beside a three-member etcd and raw fdatasync: python -m benchmarks.journal [--json].
 
 Every confirmed append is read back and compared. CPU time includes the load generators.
+The servers and the generators share `--cores` cores.
 """
 
 import argparse
@@ -190,7 +191,9 @@ def main():
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     parser.add_argument("--directory", help="on the disk to measure; default: TMPDIR")
+    parser.add_argument("--cores", type=int, default=5)
     options = parser.parse_args()
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: options.cores])
     results = {name: [] for name in options.cases}
     for _ in range(options.repeats):
         for name, runs in results.items():

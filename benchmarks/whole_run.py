@@ -1,12 +1,14 @@
 """Whole runs on the standard mix: `python -m benchmarks.whole_run [CASE]... [--json]`.
 
-A run that does not end with `pass` fails the benchmark.
+A run that does not end with `pass` fails the benchmark. `failover-partition` needs root and nft.
 """
 
 import argparse
 import json
 import os
 import tempfile
+from contextlib import contextmanager
+from functools import reduce
 from pathlib import Path
 
 from benchmarks.support.scenarios import STANDARD_MIX, merge_settings, run_scenario
@@ -41,16 +43,22 @@ for action in ("kill", "pause", "partition"):
     CASES[f"failover-{action}"] = CASES["peak"] | {"faults": [fault]}
 
 
-def measure_case(name, duration, overrides):
-    settings = merge_settings(merge_settings(STANDARD_MIX, CASES[name]), overrides)
-    settings["duration"] = duration
+@contextmanager
+def prepare_run(*overrides):
+    """Yield the standard mix with `overrides`, and an output directory on the current disk."""
+    settings = reduce(merge_settings, overrides, STANDARD_MIX)
     with (
         tempfile.TemporaryDirectory(dir=".") as directory,
         tempfile.TemporaryDirectory(dir="/dev/shm") as memory_directory,
     ):
         if settings.get("target", {}).get("adapter") == "memory":
             settings = merge_settings(settings, {"target": {"directory": memory_directory}})
-        verdict = run_scenario(settings, Path(directory, "run"))
+        yield settings, Path(directory, "run")
+
+
+def measure_case(name, duration, overrides):
+    with prepare_run(CASES[name], {"duration": duration}, overrides) as (settings, directory):
+        verdict = run_scenario(settings, directory)
     if verdict["verdict"] != "pass":
         raise SystemExit(f"{name}: {verdict['verdict']}: {verdict['reasons']}")
     counts, timings = verdict["counts"], verdict["timings"]
@@ -60,6 +68,7 @@ def measure_case(name, duration, overrides):
         "block_writes_per_second": round(write_count / timings["load_seconds"]),
         "block_reads_per_second": round(counts["block_reads_judged"] / timings["load_seconds"]),
         "block_writes_per_checker_cpu_second": round(write_count / timings["checker_cpu_seconds"]),
+        "block_reads_abandoned": counts["block_reads_abandoned"],
         "checked_write_fraction": verdict["coverage"]["checked_write_fraction"],
         **timings,
     }

@@ -1,6 +1,7 @@
 """Load generators for the journal benchmark. Each runs in a process of its own."""
 
 import asyncio
+import gc
 import time
 from dataclasses import dataclass, field
 from functools import partial
@@ -56,6 +57,7 @@ def create_records(seed, count=POOL_RECORDS):
 
 
 def run_generator(generate_load, *arguments):
+    gc.disable()  # collections over the growing receipts would count as waits
     return uvloop.run(generate_load(*arguments))
 
 

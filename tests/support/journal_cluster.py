@@ -1,6 +1,7 @@
 """Journal nodes as real processes. Running this module starts one of them."""
 
 import asyncio
+import gc
 import signal
 import subprocess
 import sys
@@ -98,4 +99,5 @@ async def run_node(directory, name):
 
 
 if __name__ == "__main__":
+    gc.freeze()  # as the fork server of a run does
     uvloop.run(run_node(Path(sys.argv[1]), sys.argv[2]))
