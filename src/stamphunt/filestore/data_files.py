@@ -91,6 +91,10 @@ class DataFiles:
             for start, end in zip(edges[::2], edges[1::2], strict=True):
                 yield address + start, data[start * size : end * size]
 
+    def write_back(self) -> None:
+        for file in self._unsynced_files:
+            file.write_back()
+
     def take_unsynced_files(self) -> set[File]:
         files, self._unsynced_files = self._unsynced_files, set()
         return files

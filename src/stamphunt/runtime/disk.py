@@ -2,7 +2,8 @@
 
 * Quota: while the file QUOTA_FILE exists in the data directory, the node's quota is the space that
   it already uses. Creating a file, or allocating a range that has a hole, raises ENOSPC.
-* Volatile mode: writes stay in process memory until `sync`, so SIGKILL acts as a power loss.
+* Volatile mode: writes stay in process memory until `sync` or `write_back`, so SIGKILL acts as a
+  power loss.
 
 All methods block, and may be called from several threads.
 """
@@ -36,6 +37,9 @@ class File:
     def read(self, offset: int, length: int) -> bytes:
         """Return fewer than `length` bytes only at the end of the file."""
         return os.pread(self.descriptor, length, offset)
+
+    def write_back(self) -> None:
+        """Make every earlier write visible to other processes, without waiting for the disk."""
 
     def sync(self) -> None:
         """Make every write that returned before this call durable."""
@@ -78,11 +82,14 @@ class VolatileFile(File):
                     result[start - offset : end - offset] = part
             return bytes(result)
 
-    def sync(self) -> None:
+    def write_back(self) -> None:
         with self._lock:
             for offset, data in self._unsynced:
                 super().write(offset, data)
             self._unsynced.clear()
+
+    def sync(self) -> None:
+        self.write_back()
         super().sync()
 
 
