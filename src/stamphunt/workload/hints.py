@@ -70,6 +70,9 @@ class HintQueue:
     def add_recent_writes(self, hints: list[Hint]) -> None:
         self._recent_writes.extend(hints)
 
+    def add_suspect(self, hint: Hint) -> None:
+        self._suspects.append(hint)
+
     def take_hints(self, max_count: int, now: float) -> list[Hint]:
         """The newest entries go first, because they are the least likely to be overwritten."""
         for queue in self._delayed.values():

@@ -98,7 +98,7 @@ class Relay:
         self._shard_ends = np.zeros(context.spec.layout.shard_count, np.int64)
         self._statistics = RelayStatistics()
         self._hints = HintQueue(compute_mix(workload))
-        self.spot_checker = SpotChecker(context)
+        self.spot_checker = SpotChecker(context, self._hints)
         self._next_relay: Connection | None = None
         self._control = RelayControl(version=0, load=LoadControl(), active_faults={})
         self._placement: Placement | None = None

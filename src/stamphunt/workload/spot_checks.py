@@ -15,6 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from stamphunt.model.arrays import RecordArray
+from stamphunt.model.content import PREFILL_STAMP, ZEROS
 from stamphunt.model.layout import BLOCK_MASK
 from stamphunt.model.placement import Placement
 from stamphunt.model.records import RecordKind
@@ -23,6 +24,7 @@ from stamphunt.runtime.context import NodeContext
 from stamphunt.targets.spot_reader import READ_CACHED
 from stamphunt.transport.method import RpcError
 from stamphunt.workload.fault_policy import get_steering_limit
+from stamphunt.workload.hints import HintQueue
 from stamphunt.workload.messages import (
     MAX_QUARANTINED_BLOCKS,
     QUARANTINE,
@@ -78,10 +80,11 @@ class TokenBucket:
 
 
 class SpotChecker:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, hints: HintQueue) -> None:
         spec, workload = context.spec, context.spec.scenario.workload
         rate = workload.spot_checks_per_second if spec.contract.replica_count > 1 else 0
         self._network = context.network
+        self._hints = hints
         self._block_size = spec.layout.block_size
         self._max_quarantine_seconds = get_steering_limit(spec.contract.heal_window)
         self._max_quarantined_count = max(MAX_QUARANTINED_BLOCKS // workload.host_count, 16)
@@ -156,7 +159,7 @@ class SpotChecker:
         first = {
             block: {server: found[server] for server in servers} for block, found in first.items()
         }
-        # Equal contents other than `stamp` are a later write, or an earlier one that still shows.
+        self._aim_read(write, first)
         if not any(map(_is_suspect, first.values())):
             return set()
         await asyncio.sleep(max(delay_seconds, _MIN_INTERVAL_SECONDS))
@@ -168,6 +171,21 @@ class SpotChecker:
             for block, found in second.items()
             if min(found.values()) < 0 or (_is_suspect(found) and found == first[block])
         }
+
+    def _aim_read(self, write: _Write, contents: dict[int, ContentsByServer]) -> None:
+        """If no replica has a block of the write, only a client's read can prove that it is lost.
+
+        Another client's stamp is more likely a later write, so it is less urgent.
+        """
+        others = [
+            max(found.values())
+            for found in contents.values()
+            if found and write.stamp not in found.values()
+        ]
+        if others and min(others) in (ZEROS, PREFILL_STAMP):
+            self._hints.add_suspect((write.address, write.block_count))
+        elif others:
+            self._hints.add_recent_writes([(write.address, write.block_count)])
 
     def _increase_delay(self, write: _Write) -> None:
         """The check of `write` came too early. Concurrent ones must not compound the increase."""
