@@ -90,6 +90,7 @@ class _ReplicaFile:
     def __init__(self, store, server, file_index, file):
         self._store, self._server, self._file_index, self._file = store, server, file_index, file
         self.get_size, self.find_data, self.close = file.get_size, file.find_data, file.close
+        self.get_identity = file.get_identity
 
     def read_into(self, offset, buffer):
         size = self._store.layout.block_size

@@ -42,6 +42,25 @@ class Contents(Struct, array_like=True):
     invalid_bytes: dict[int, bytes]  # by address; the memory for them is bounded
 
 
+class FilesRequest(Struct, array_like=True):
+    file_indexes: list[int]
+    include_identities: bool
+
+
+class Excess(Struct, array_like=True):
+    """The part of a replica file past `Layout.file_size`."""
+
+    file_size: int
+    block: int  # its first block that is not a hole, or else its first block
+    data: bytes  # that block, padded with zeros; empty if it is unreadable
+
+
+class FileStatus(Struct, array_like=True):
+    file_index: int
+    identity: tuple[int, int] | None  # (device, inode)
+    excess: Excess | None
+
+
 class TreeRequest(Struct, array_like=True):
     handle: Handle
     key: TreeKey
@@ -102,6 +121,11 @@ GET_CONTENTS: Method[ContentsRequest, Contents] = Method(
     "audit.get_contents", ContentsRequest, Contents
 )
 BUILD_TREE: Method[TreeRequest, Int64Array] = Method("audit.build_tree", TreeRequest, Int64Array)
+
+# Served by scanners. The reply leaves out the files that have neither an identity nor an excess.
+INSPECT_FILES: Method[FilesRequest, list[FileStatus]] = Method(
+    "audit.inspect_files", FilesRequest, list[FileStatus]
+)
 
 # Served by judges.
 FIND_WRITTEN: Method[WrittenRequest, WrittenBlocks] = Method(

@@ -69,6 +69,10 @@ class Reporter:
     def get_finding_count(self) -> int:
         return self._collector.ledger.count
 
+    async def report_findings(self, findings: list[Finding]) -> None:
+        async with self._lock:
+            await self._collector.report(findings, [])
+
     async def report_replicas(
         self,
         servers: list[int],

@@ -14,14 +14,22 @@ from functools import cache
 
 import numpy as np
 
+from stamphunt.audit.protocol import INSPECT_FILES, Excess, FilesRequest, FileStatus
 from stamphunt.audit.scan import Scan, ScanService
 from stamphunt.audit.scope import Chunk, Extents, Scope
 from stamphunt.model.arrays import ByteArray, Int64Array
 from stamphunt.model.content import MISSING, UNREADABLE
-from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT
+from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT, Layout
 from stamphunt.runtime.context import NodeContext
 from stamphunt.stamp.kernels import identify_range
-from stamphunt.targets.protocol import ReplicaFile, ReplicaReader, Target
+from stamphunt.targets.protocol import (
+    IdentifiedReplicaFile,
+    ReplicaFile,
+    ReplicaReader,
+    Target,
+    allocate_buffer,
+)
+from stamphunt.transport.method import RemoteError
 
 # A scan ends early at this many entries, which only data in never-written ranges can cause.
 MAX_ENTRIES = 1 << 20
@@ -42,6 +50,16 @@ def serve_scanner(context: NodeContext, target: Target) -> None:
     get_reader = cache(lambda: target.open_replica(context.index))
     ScanService(context, lambda scan: scan_replica(scan, get_reader(), executor))
 
+    async def inspect_files(request: FilesRequest) -> list[FileStatus]:
+        try:
+            return await asyncio.get_running_loop().run_in_executor(
+                executor, _inspect_files, context.spec.layout, get_reader(), request
+            )
+        except Exception as error:
+            raise RemoteError(f"the scan failed: {type(error).__name__}: {error}") from error
+
+    context.network.register(INSPECT_FILES, lambda request, _: inspect_files(request))
+
 
 async def scan_replica(scan: Scan, reader: ReplicaReader, executor: Executor) -> None:
     """Each thread reads and verifies whole chunks, so that reads overlap with verification."""
@@ -49,6 +67,43 @@ async def scan_replica(scan: Scan, reader: ReplicaReader, executor: Executor) ->
     worker = _ReplicaScan(scan, reader)
     depth = scan.request.queue_depth
     await asyncio.gather(*(loop.run_in_executor(executor, worker.run) for _ in range(depth)))
+
+
+def _inspect_files(
+    layout: Layout, reader: ReplicaReader, request: FilesRequest
+) -> list[FileStatus]:
+    """Skip the files that are missing or unreadable, which the scan of their blocks reports."""
+    statuses = []
+    for file_index in request.file_indexes:
+        try:
+            with contextlib.closing(reader.open_file(layout.get_path(file_index))) as file:
+                status = FileStatus(file_index, None, _read_excess(layout, file))
+                if request.include_identities and isinstance(file, IdentifiedReplicaFile):
+                    status.identity = file.get_identity()
+        except (FileNotFoundError, NotADirectoryError):
+            continue
+        except OSError as error:
+            if error.errno not in _MEDIA_ERRORS:
+                raise
+            continue
+        if status.identity or status.excess:
+            statuses.append(status)
+    return statuses
+
+
+def _read_excess(layout: Layout, file: ReplicaFile) -> Excess | None:
+    if (file_size := file.get_size()) <= layout.file_size:
+        return None
+    excess = Excess(file_size, layout.file_blocks, b"")
+    with contextlib.suppress(OSError):  # the size alone proves the finding
+        if data := file.find_data(layout.file_size):
+            excess.block = min(data[0] // layout.block_size, BLOCK_MASK)
+        offset = excess.block * layout.block_size
+        start = offset % _PAGE_SIZE
+        buffer = allocate_buffer(max(layout.block_size, _PAGE_SIZE))
+        buffer[file.read_into(offset - start, buffer) :] = 0
+        excess.data = buffer[start : start + layout.block_size].tobytes()
+    return excess
 
 
 def _allocate_huge_pages() -> ByteArray:

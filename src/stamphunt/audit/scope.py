@@ -125,6 +125,12 @@ class Units(Struct, array_like=True, eq=False):
         tail = self.contains(last) * (self.unit_blocks - 1 - self._get_offsets(last))
         return int((whole * self.unit_blocks - head - tail).sum())
 
+    def select_overlapping(self, extents: Extents) -> BoolArray:
+        """Mark the extents that have a block in these units."""
+        first_ranks = self._count_before(self._get_units(extents.starts))
+        result: BoolArray = self._count_before(self._get_units(extents.ends - 1) + 1) > first_ranks
+        return result
+
     def intersect(self, extents: Extents, limit: int) -> Extents:
         """Return a prefix of the intersection, of at most `limit` extents. Empty means none."""
         if len(self.members) == self.period:

@@ -9,12 +9,14 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
 from stamphunt.audit.comparison import Comparator, DisturbedError
+from stamphunt.audit.files import FileCheck
 from stamphunt.audit.observation import Generation, Observation
 from stamphunt.audit.protocol import ScanRequest
 from stamphunt.audit.replica_sets import ReplicaSet
 from stamphunt.audit.scope import Extents, Scope
 from stamphunt.audit.sources import SourceError, SourceGroup, create_handle
 from stamphunt.model.content import UNREADABLE
+from stamphunt.model.layout import FILE_SHIFT
 from stamphunt.transport.method import RpcError
 
 logger = logging.getLogger(__name__)
@@ -25,6 +27,7 @@ _BATCH_BYTES = 4 << 30
 _READ_BACK_DIVISOR = 4  # smaller batches spread better over the hosts
 _SERVER_QUEUE_DEPTH = 8
 _SCANS_PER_HOST = 2
+_FILES_PER_CHECK = 128
 _RETRY_SECONDS = 0.5
 _HOST_PENALTY_SECONDS = 3.0
 _MAX_UNDECIDED_BLOCKS = 1 << 20
@@ -81,6 +84,9 @@ class Sweep:
     def reset(self) -> None:
         """Forget all progress. `run` must not be running."""
         self._cursor = 0
+        files = self._scope.extents
+        is_checked = self._scope.units.select_overlapping(files) & (not self.is_read_back)
+        self._unchecked_files = files.starts[is_checked] >> FILE_SHIFT
         self._has_failed = False
         self._has_read = False
         self._wasted_count = 0  # consecutive attempts that read data and then failed
@@ -100,7 +106,9 @@ class Sweep:
             self._has_read = False
             try:
                 has_room = self._undecided_count < _MAX_UNDECIDED_BLOCKS
-                if has_room and self._passed_count < self.total_blocks:
+                if len(self._unchecked_files):
+                    await self._check_files(generation)
+                elif has_room and self._passed_count < self.total_blocks:
                     await self._compare_batch(generation)
                 elif self._undecided:
                     await self._recheck_blocks()
@@ -128,6 +136,12 @@ class Sweep:
         else:
             async with self._hosts.reserve_host() as host:
                 yield self._comparator.create_group(self.replica_set, host, note_progress)
+
+    async def _check_files(self, generation: Generation) -> None:
+        file_indexes = self._unchecked_files[:_FILES_PER_CHECK].tolist()
+        await FileCheck(self._comparator, self.replica_set).check_files(file_indexes, generation)
+        self._unchecked_files = self._unchecked_files[_FILES_PER_CHECK:]
+        self._extend_deadline(self._faults.get_time())
 
     async def _compare_batch(self, generation: Generation) -> None:
         comparator = self._comparator

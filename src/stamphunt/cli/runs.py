@@ -84,8 +84,9 @@ def _print_result(verdict: Verdict, directory: Path, results: Path, as_json: boo
         lines += ["", *describe_groups(verdict.finding_groups)]
     for finding in index_findings(results / FINDINGS_FILE, verdict.finding_groups, 1).examples:
         lines += ["", *describe_finding(finding)]
-        command = ["explain", str(directory), finding.file, str(finding.block)]
-        next_steps.append(f"Next:    {shlex.join([*_get_program(), *command])}")
+        if finding.expected_stamps:  # a block past the end of its file has no history
+            command = ["explain", str(directory), finding.file, str(finding.block)]
+            next_steps.append(f"Next:    {shlex.join([*_get_program(), *command])}")
     print_lines([*lines, "", *describe_verdict(verdict), "", *next_steps])
     return EXIT_CODES[verdict.verdict]
 

@@ -24,6 +24,10 @@ class DirectoryReplicaFile:
     def get_size(self) -> int:
         return os.fstat(self._descriptor).st_size
 
+    def get_identity(self) -> tuple[int, int]:
+        status = os.fstat(self._descriptor)
+        return status.st_dev, status.st_ino
+
     def find_data(self, offset: int) -> tuple[int, int] | None:
         try:
             start = os.lseek(self._descriptor, offset, os.SEEK_DATA)

@@ -83,6 +83,14 @@ class ReplicaFile(Protocol):
     def close(self) -> None: ...
 
 
+@runtime_checkable
+class IdentifiedReplicaFile(Protocol):
+    """An optional method of a ReplicaFile. Without it, servers that share a file are not found."""
+
+    def get_identity(self) -> tuple[int, int]:
+        """Return (device, inode): equal on one machine only for the same stored file."""
+
+
 class ReplicaReader(Protocol):
     def open_file(self, path: str) -> ReplicaFile:
         """Open the replica of `path`, which is relative to the store's root.
