@@ -8,6 +8,7 @@ import pytest
 
 from stamphunt.model.layout import make_address
 from stamphunt.model.records import RecordKind
+from stamphunt.workload import spot_checks
 from tests.support.workload import PLACEMENT, run_load
 
 BLOCK_SIZE = 512
@@ -67,6 +68,25 @@ async def test_no_host_writes_a_block_until_its_replicas_agree(tmp_path, wrong_b
         assert count_writes(rig, address) == write_count
         overrides.clear()
         await wait_for_more_writes(rig, address, 3)
+
+
+async def test_only_the_owner_of_a_replica_set_checks_it(tmp_path, monkeypatch):
+    monkeypatch.setattr(spot_checks, "_MAX_DIRECT_SERVERS", 0)
+    async with run_checked_load(tmp_path) as (rig, address, overrides):
+        owner = rig.relays[f"relay-{PLACEMENT.replica_sets.index(PLACEMENT.get_servers(address))}"]
+        overrides[address] = b"x" * BLOCK_SIZE
+        await rig.wait_until(lambda: is_quarantined(rig, address))
+        for relay in rig.relays.values():
+            assert (address in relay.spot_checker.quarantined) == (relay is owner)
+
+
+@pytest.mark.parametrize("host_count", [1, 2, 17, 200, 256])
+def test_two_hops_reach_any_owner_through_few_peers(host_count):
+    hosts = range(host_count)
+    for host in hosts:
+        hops = [spot_checks.get_next_hop(host, owner, host_count) for owner in hosts]
+        assert len(set(hops) - {host}) <= 30
+        assert [spot_checks.get_next_hop(hops[i], i, host_count) for i in hosts] == list(hosts)
 
 
 async def test_server_with_a_fault_may_miss_writes(tmp_path):

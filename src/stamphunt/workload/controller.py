@@ -98,6 +98,9 @@ class LoadController:
         while sum(s.client_count for s in self._statuses.values()) < self._workload.client_count:
             await self._poll_relays()
 
+    def mark_placement_stale(self) -> None:
+        self._policy.is_placement_stale = True
+
     def set_load(self, elapsed_seconds: float | None, is_paused: bool) -> None:
         """`elapsed_seconds` selects the phase, and None stops the load."""
         phase = None

@@ -35,6 +35,7 @@ class FaultPolicy:
         self._start_seconds = self._now_seconds = faults.get_time()
         self._recent_events: dict[int, FaultEvent] = {}  # by index: active, or within a window
         self._event_count = 0
+        self.is_placement_stale = False  # then a write may be on any server
 
     def refresh_events(self) -> None:
         events = self._faults.get_events()
@@ -76,7 +77,10 @@ class FaultPolicy:
             return []
         if self._now_seconds < self._start_seconds + self._window:
             return self._all_sets  # the timeline may lack faults from before this coordinator
-        return self._merge_sets(filter(self._is_unsettled, self._recent_events.values()))
+        events = list(filter(self._is_unsettled, self._recent_events.values()))
+        if self.is_placement_stale and any(event.role == "server" for event in events):
+            return self._all_sets
+        return self._merge_sets(events)
 
     def get_unsettled_hosts(self) -> list[int]:
         """A write can wait in the mount or the sockets of a host that is paused or cut off."""

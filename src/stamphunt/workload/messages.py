@@ -117,6 +117,10 @@ CONFIRM: Method[Confirmation, None] = Method("workload.confirm", Confirmation, N
 UPDATE: Method[ControlUpdate, None] = Method("workload.update", ControlUpdate, None)
 # Relay to the next relay: ranges that were just written.
 OFFER_HINTS: Method[list[Hint], None] = Method("workload.offer_hints", list[Hint], None)
+# Relay to relay: the address, block count and stamp of a write to spot-check.
+FORWARD_CHECK: Method[tuple[int, int, int], None] = Method(
+    "workload.forward_check", tuple[int, int, int], None
+)
 # Relay to coordinator.
 QUARANTINE: Method[QuarantineUpdate, None] = Method("workload.quarantine", QuarantineUpdate, None)
 # Relay to coordinator: a long poll. The reply is None if the control is unchanged.

@@ -26,6 +26,7 @@ from stamphunt.transport.method import RpcError
 from stamphunt.workload.fault_policy import get_steering_limit
 from stamphunt.workload.hints import HintQueue
 from stamphunt.workload.messages import (
+    FORWARD_CHECK,
     MAX_QUARANTINED_BLOCKS,
     QUARANTINE,
     QUARANTINE_LEASE_SECONDS,
@@ -37,8 +38,11 @@ logger = logging.getLogger(__name__)
 
 _CHECK_BYTES = 64 << 10  # a longer check counts as several
 _MAX_CHECK_BYTES = 1 << 20
-_MAX_RUNNING_CHECKS = 512
+_MAX_TASKS = 512  # apart from those that hold a quarantine
 _CALL_TIMEOUT_SECONDS = 1.0
+# With more servers, each replica set has one owner among the relays. That bounds the connections.
+_MAX_DIRECT_SERVERS = 16
+_ROUTING_BASE = 16
 # Of all hosts together, because every quarantine sends a control message to every client.
 _QUARANTINES_PER_SECOND = 10
 _QUARANTINE_BURST = 20
@@ -50,6 +54,15 @@ _DELAY_GROWTH = 1.3
 _DELAY_DECAY = 0.997
 
 ContentsByServer = dict[int, int]  # the content IDs of one block
+
+
+def get_next_hop(host_index: int, owner_index: int, host_count: int) -> int:
+    """Clear the lowest digit of the ring distance, so a relay sends to 15 peers per digit."""
+    distance = (owner_index - host_index) % host_count
+    modulus = _ROUTING_BASE
+    while distance and not distance % modulus:
+        modulus *= _ROUTING_BASE
+    return (host_index + distance % modulus) % host_count
 
 
 class _Write(NamedTuple):
@@ -85,10 +98,14 @@ class SpotChecker:
         rate = workload.spot_checks_per_second if spec.contract.replica_count > 1 else 0
         self._network = context.network
         self._hints = hints
+        self._host_index, self._host_count = context.index, workload.host_count
+        self._has_owners = len(spec.server_names) > _MAX_DIRECT_SERVERS
         self._block_size = spec.layout.block_size
         self._max_quarantine_seconds = get_steering_limit(spec.contract.heal_window)
         self._max_quarantined_count = max(MAX_QUARANTINED_BLOCKS // workload.host_count, 16)
-        self._checks = TokenBucket(rate, max(rate / 4, 1) if rate else 0)
+        burst = max(rate / 4, 1) if rate else 0
+        self._samples = TokenBucket(rate, burst)  # of this host's writes
+        self._checks = TokenBucket(rate, burst)  # of the writes that this relay owns
         self._quarantines = TokenBucket(
             _QUARANTINES_PER_SECOND / workload.host_count, _QUARANTINE_BURST
         )
@@ -96,11 +113,11 @@ class SpotChecker:
         self._faulty_servers: Collection[int] = ()
         self._healing_servers: Collection[int] = ()
         self._tasks: set[asyncio.Task[None]] = set()
-        self._running_count = 0
         self.quarantined: set[int] = set()
         self.check_count = 0
         # How long the store takes to update its replica files after an acknowledgement.
         self.delay_seconds = 0.0
+        context.network.register(FORWARD_CHECK, lambda write, _: self._route_write(*write))
 
     def apply_control(self, control: RelayControl, placement: Placement) -> None:
         self._placement = placement
@@ -108,33 +125,51 @@ class SpotChecker:
         self._healing_servers = control.healing_servers
 
     def observe_records(self, records: RecordArray) -> None:
-        if self._placement is None or not self._checks.has_tokens():
+        if self._placement is None or not self._samples.has_tokens():
             return
         unit_blocks = self._placement.unit_blocks
         for index in np.flatnonzero(records["kind"] == RecordKind.WRITE_ACKNOWLEDGED.value):
             address, _, stamp, _, count = records[index].item()[:5]
             unit_rest = unit_blocks - (address & BLOCK_MASK) % unit_blocks
             count = min(count, unit_rest, _MAX_CHECK_BYTES // self._block_size)
-            cost = max(1, count * self._block_size / _CHECK_BYTES)
-            if self._running_count >= _MAX_RUNNING_CHECKS or not self._checks.take_tokens(cost):
+            if not self._samples.take_tokens(self._get_cost(count)):
                 return
-            self._running_count += 1
-            task = asyncio.create_task(self._check_write(address, count, stamp))
-            self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
+            self._route_write(address, count, stamp)
 
     def close(self) -> None:
         for task in self._tasks:
             task.cancel()
 
+    def _get_cost(self, block_count: int) -> float:
+        return max(1, block_count * self._block_size / _CHECK_BYTES)
+
+    def _route_write(self, address: int, block_count: int, stamp: int) -> None:
+        """Check the write here, or pass it towards its owner. Without capacity, skip it."""
+        placement, next_hop = self._placement, self._host_index
+        if placement is None or len(self._tasks) >= _MAX_TASKS + len(self.quarantined):
+            return
+        if self._has_owners:
+            set_index = int(placement.get_set_indexes(np.array([address]))[0])
+            owner_index = set_index * self._host_count // len(placement.replica_sets)
+            next_hop = get_next_hop(self._host_index, owner_index, self._host_count)
+        if next_hop != self._host_index:
+            task = asyncio.create_task(self._forward_write(next_hop, (address, block_count, stamp)))
+        elif self._checks.take_tokens(self._get_cost(block_count)):
+            task = asyncio.create_task(self._check_write(address, block_count, stamp))
+        else:
+            return
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _forward_write(self, host_index: int, write: tuple[int, int, int]) -> None:
+        with contextlib.suppress(RpcError):
+            connection = await self._network.get_connection(f"relay-{host_index}")
+            connection.notify(FORWARD_CHECK, write)
+
     async def _check_write(self, address: int, block_count: int, stamp: int) -> None:
         write = _Write(address, block_count, stamp, self.delay_seconds)
-        try:
-            suspects = await self._find_suspects(write)
-        finally:
-            self._running_count -= 1
-            self.check_count += 1
-        suspects -= self.quarantined
+        suspects = await self._find_suspects(write) - self.quarantined
+        self.check_count += 1
         has_room = len(self.quarantined) < self._max_quarantined_count
         if suspects and has_room and self._quarantines.take_tokens():
             self.quarantined |= suspects
