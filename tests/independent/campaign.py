@@ -22,7 +22,9 @@ def draw_faults(generator, has_servers):
     actions = ["kill", "pause", "power_loss", "fill_disk", "wipe_disk"]
     actions += ["partition"] * (2 if os.geteuid() == 0 else 0)
     roles = ["checker", "checker", "client", "coordinator"] + ["server"] * (2 * has_servers)
-    faults, wiped_roles = [], set()
+    # A run whose server faults all miss the writes is `inconclusive`, so one precedes the others.
+    faults = [make_fault(0.1, "kill", "server", [0], 0.5)] if has_servers else []
+    wiped_roles = set()
     for _ in range(generator.randint(6, 12)):
         action, role = generator.choice(actions), generator.choice(roles)
         count = generator.randint(1, min(NODE_COUNTS[role], 3))

@@ -1,0 +1,109 @@
+# An independent check of the promises
+
+## Problem
+
+The checker's own tests share its reading of the protocol. A history that lacks a record, or orders
+two records wrongly, can still give `pass`. `tests/independent/` was written from the requirements,
+the manual and the adapter protocol, by a model that did not write or read the implementation.
+
+## Design
+
+| Option | Decision |
+|---|---|
+| Wrap the reference adapter, and log each request and reply | Used. It has real server faults and confirmed fences, but cannot see what the store receives |
+| A three-directory store inside each client process | Rejected without a trial: a killed client would leave the replicas unequal |
+| A three-directory store in the test process, behind a Unix socket | Used. No fault touches its log, it confirms no fences, and it misbehaves on demand |
+
+Both adapters log with CLOCK_MONOTONIC: a request before the store gets it, a reply before the
+checker gets it. The oracle imports nothing from stamphunt. After an injected defect the store
+refuses writes to that block, which is legal and keeps the evidence, so the findings must be on
+exactly the injected blocks.
+
+A lost intent is hidden while its client lives, because the client resends it. Two tests therefore
+kill the clients with the journal: a power loss of all history nodes and client hosts, and SIGSTOP
+of all journals followed by SIGKILL of the whole run.
+
+## Promises
+
+| Promise | Check | Result |
+|---|---|---|
+| An intent is durable before its write is issued | Every request of a client, and every write that the store received, has an `invoke` | Held |
+| No confirmed record is lost | The same; also a closed session has every timely outcome, and a killed one lacks only its last ones per file | Held |
+| Outcomes and read values are the store's | Each `ok`, and each write's `fail`, equals the logged reply; the verdict's counts equal the export's | Held |
+| Journal order implies real-time order | Per block, for every end that precedes a begin | Held |
+| A fenced write cannot land | The reference store confirmed the fence; the directory store received the write before any later operation began | Held |
+| No stamp is reused | Stamps and writer IDs are unique across restarts | Held |
+| A correct store gives no finding | `pass`, and the oracle accepts every read and every stored replica | Held |
+| `pass` needs a read-back and a heal window | Logged reads after each block's last acknowledgement; exit time | Held |
+| `pending` inside the heal window | A lagging replica that is healed (`pass`), not healed (`fail` on exactly the differing blocks), or never returns (`pending`) | Held |
+| Loss, corruption, third content and applied refusals are reported | Nine single defects, followed by a kill of the journals, judges, coordinator, relays or whole run, or during a pause of all judges | Held |
+| A finding names file, block, stamp, bytes and replicas | Compared with the injection, byte for byte | Held |
+| Every replica matches | A flipped bit in a cold block; short, long and linked files | Defects 1 and 2 |
+| `--resume` continues after everything was killed | SIGKILL under load and during faults | Defect 3 |
+| A scheduled fault is never skipped | Every planned event is `confirmed` | Defect 4 |
+
+`test_oracle_sensitivity.py` falsifies one item of a real run for each check, such as a deleted
+`invoke` line, and requires the check to fail.
+
+## Defects found
+
+1. A replica with 7,000 bytes of garbage after the end of the file passed. It now fails.
+2. A replica file that was a symbolic or hard link to another replica passed. It now fails.
+3. `--resume` hung, and ignored SIGTERM, if the run was killed during a client host's fault. The
+   agent undid the fault before the metadata store was up. Campaign seed 103 found it. Fixed.
+4. A run that was killed between a fault's event and its application skipped that fault, and passed
+   without a warning. Seen once, with seed 104; it depends on timing. Reported, and not retested.
+
+## Campaign
+
+`python -m tests.independent.campaign DIR FIRST LAST` draws up to 12 overlapping faults over all
+actions and roles for a 14 s load, and kills and resumes 40% of the runs. The machine was shared,
+with a load average of 25 to over 250 on 32 cores, and the source changed during the campaign.
+
+Of 68 runs, 59 met every check: 30 on the reference store, 15 on the correct directory store and 14
+with injected defects, with 831 fault events and 899,197 block operations. The other nine:
+
+| Runs | Cause |
+|---|---|
+| 2 | Defects 3 and 4 |
+| 3 | A source file was being edited, and did not import or run |
+| 2 | `inconclusive`: most reads timed out, during the peak of the machine's load |
+| 2 | `inconclusive`: no server fault hit a write. The campaign now schedules one first |
+
+No run had a false finding.
+
+## Mistakes that a vendor could make
+
+Each was tried once or twice, outside the suite.
+
+| Case | Verdict |
+|---|---|
+| No load; every write refused; every write unknown | `inconclusive` |
+| All history disks wiped, or all rolled back | `inconclusive`, with no finding |
+| Two history disks wiped; one rolled back | `pass` |
+| A replica directory removed; a block that every read fails on | `pending` |
+| Replica directories that are links to one directory | Exit code 2 |
+| A replica that always lags 2.3 s under a 3 s heal window; writes that hang for up to 9 s; unknown writes that land inside their window | `pass` |
+| An unknown write on one replica; a lost write with a late acknowledgement; an applied write with a late refusal; a write after its fence; a sector of another run; one byte in a hole at 40 GiB | `fail`, with the right kind |
+| A waiver of `stale_read`, then a real loss on that block | `fail` |
+| The nine defects under `regular` and with 64 KiB blocks, and eight with 512 B blocks | Exact findings |
+| `read_fraction = 1` without a prefill; `posix` with the mount as its only replica directory | `pass`, without a warning, although nothing was written or there is one copy |
+
+## Wrong guesses
+
+- The oracle first required an `ok` for every successful read. A repetition of a reported invalid
+  read is exported as `info`, as `docs/histories.md` says. Only that case is now accepted.
+- A client host that stays paused seemed to block the read-back. That needed
+  `audit.final_timeout = "8s"`; with the default the other host takes over.
+
+## Not checked
+
+- Clusters of machines, etcd, TLS, clock steps, GlusterFS and the full scale.
+- Loss of a device cache. The suite's power losses are emulated; every eighth campaign seed uses
+  real file systems, and then the oracle does not read the stored replicas.
+- The prefill's intents, order between different blocks, and `reverted_write`.
+- A wrong read whose client is killed before it journals the result. No record of it can exist.
+
+The manual lacked the probe file's index (`file_count`), the fields of `Placement` and `Contract`,
+`Layout`, and that a client's session ID is its writer. They came from introspection and trial. The
+payload function is not documented, so the oracle compares payloads by checksum.
