@@ -8,10 +8,13 @@ import sys
 from collections import defaultdict
 
 import msgspec
+import numpy as np
 
 from benchmarks.support.read_oracle import replay_history
 from stamphunt.filestore.topology import Topology, get_server_name
-from stamphunt.model.layout import make_address
+from stamphunt.history.saved_shard import open_saved_run
+from stamphunt.model.layout import make_address, split_address
+from stamphunt.model.records import RecordKind
 from stamphunt.model.run import RunSpec
 from stamphunt.stamp.blocks import identify_bytes
 
@@ -43,6 +46,7 @@ def score_run(directory):
     forbidden = [
         (block, value) for block, history in histories.items() for value in history.forbidden_values
     ]
+    forbidden += _list_invalid_reads(directory) - set(forbidden)
     reported_contents = {(_get_block(finding), finding["content"]) for finding in findings}
     unreported_reads = [read for read in forbidden if read not in reported_contents]
     false_findings += [
@@ -106,6 +110,18 @@ def _is_still_stored(entry, replicas, histories):
     content = identify_bytes(replicas.layout, replicas.get_address(entry), injected[0])
     history = histories.get(_get_block(entry))
     return content < 0 or (history is not None and history.is_forbidden(content))
+
+
+def _list_invalid_reads(directory):
+    """Read them from the journal, because the export has only those that the judge reported."""
+    spec, shards = open_saved_run(directory)
+    reads = set()
+    for records in (records for shard in shards for records in shard.read_log()):
+        is_read = np.isin(records["kind"], (RecordKind.READ_RESULT, RecordKind.READ_LATE))
+        for address, content, *_ in records[is_read & (records["content"] < 0)].tolist():
+            file_index, block = split_address(address)
+            reads.add(((spec.layout.get_path(file_index), block), content))
+    return reads
 
 
 def _get_block(item):
