@@ -1,11 +1,12 @@
 """What the final audit reports for each kind of damage, and for its nearest legal case."""
 
 import os
+import random
 
 import pytest
 from msgspec import structs
 
-from stamphunt.audit import scanner, sweep
+from stamphunt.audit import partition, scanner, sweep
 from stamphunt.model.content import PREFILL_STAMP, split_stamp
 from stamphunt.model.findings import Stamp
 from stamphunt.model.layout import make_address
@@ -270,3 +271,31 @@ async def test_cost_of_a_sparse_store_follows_the_written_bytes(tmp_path):
         ("corrupt_block", cold, [1]),
         *(("missing_replica", make_address(5, block), [0]) for block in (0, 256, 5 * 123_456_789)),
     ]
+
+
+async def test_sparse_sets_share_one_pass_over_the_block_index(tmp_path, monkeypatch):
+    monkeypatch.setattr(partition, "WINDOW_SIZE", 7)
+    monkeypatch.setattr(sweep, "BATCH_BLOCKS", 24)
+    window_ends = []
+    append_window = partition.AddressPartition._append_window
+
+    def record_window(self, judge):
+        append_window(self, judge)
+        window_ends.append(self._windows[-1].end)
+
+    monkeypatch.setattr(partition.AddressPartition, "_append_window", record_window)
+    options = {"file_blocks": 1 << 31, "file_count": 4, "unit_blocks": 256, "prefill_fraction": 0}
+    async with start_cluster(tmp_path, replica_sets=THREE_SETS, **options) as cluster:
+        generator = random.Random(1)
+        addresses = sorted(make_address(n % 4, generator.getrandbits(31)) for n in range(120))
+        for address in addresses:
+            await cluster.write(address)
+        lost = addresses[::9]
+        for address in lost:
+            for server in cluster.store.placement.get_servers(address):
+                cluster.store.write_bytes(server, address, bytes(4096))
+        progress = await cluster.run_final()
+    assert_complete(progress)
+    assert progress.blocks_read_back == len(addresses)
+    assert [item[:2] for item in cluster.list_findings()] == [("lost_write", item) for item in lost]
+    assert 120 // 7 <= len(window_ends) <= 120 // 7 + cluster.layout.shard_count

@@ -5,11 +5,13 @@ generation at some position was also unchanged at every earlier one.
 """
 
 import asyncio
+import time
 from collections.abc import AsyncIterator
 
 import numpy as np
 
 from stamphunt.audit import protocol
+from stamphunt.audit.partition import AddressPartition, has_changed_since
 from stamphunt.audit.protocol import (
     ExpectedRequest,
     ExpectedTree,
@@ -23,10 +25,12 @@ from stamphunt.audit.slots import serve_trees
 from stamphunt.audit.tree import HashTree, get_baseline
 from stamphunt.history.judge_types import WRITE_OPEN, BlockStates
 from stamphunt.history.service import JudgeService
-from stamphunt.model.arrays import BoolArray
+from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.runtime.context import NodeContext
 
 _STEP_SIZE = 1 << 14
+_FILTER_STEP_SIZE = 1 << 18  # as costly as _STEP_SIZE units; see journal/scale-expected-trees.md
+_MAX_SEARCH_SECONDS = 1.0
 
 
 def serve_expected_trees(context: NodeContext, service: JudgeService) -> None:
@@ -43,6 +47,9 @@ class _ExpectedTreeService:
     def __init__(self, context: NodeContext, service: JudgeService) -> None:
         self._layout = context.spec.layout
         self._service = service
+        self._directory = context.safe_directory
+        self._seen_positions: dict[int, int] = {}  # by shard, at the last wide search
+        self._partitions: dict[int, AddressPartition] = {}
         network = context.network
         self._trees = serve_trees(network)
         network.register(protocol.FIND_WRITTEN, lambda request, _: self._find_written(request))
@@ -52,20 +59,27 @@ class _ExpectedTreeService:
     async def _find_written(self, request: WrittenRequest) -> WrittenBlocks:
         position = (await self._service.get_judge(request.shard, request.min_position)).position
         parts = [NO_ADDRESSES]
-        async for states in self._iterate_states(
+        deadline, end = time.monotonic() + _MAX_SEARCH_SECONDS, ADDRESS_LIMIT
+        async for part in self._iterate_addresses(
             request.shard, position, request.scope, request.changed_since
         ):
-            parts.append(states.addresses)
+            parts.append(part)
             if sum(map(len, parts)) > request.limit:
                 break
+            # The caller goes on from `end`, so a long search need not outlast the call's timeout.
+            if len(part) and not request.changed_since and time.monotonic() > deadline:
+                end = int(part[-1]) + 1
+                break
         addresses = np.concatenate(parts)
-        end = int(addresses[request.limit]) if len(addresses) > request.limit else ADDRESS_LIMIT
+        end = int(addresses[request.limit]) if len(addresses) > request.limit else end
         count = request.limit if request.include_addresses else 0
         return WrittenBlocks(position, end, addresses[:count])
 
     async def _build_tree(self, request: ExpectedRequest) -> ExpectedTree:
         addresses, contents, left_out = [NO_ADDRESSES], [NO_ADDRESSES], [NO_ADDRESSES]
-        async for states in self._iterate_states(request.shard, request.fence, request.scope, 0):
+        async for part in self._iterate_addresses(request.shard, request.fence, request.scope, 0):
+            judge = await self._service.get_judge(request.shard, request.fence)
+            states = judge.get_block_states(part)
             is_exact = select_quiet(states, request.generation) & (np.diff(states.offsets) == 1)
             exact, stamps = states.addresses[is_exact], states.stamps[states.offsets[:-1][is_exact]]
             differs = stamps != get_baseline(self._layout, exact)
@@ -80,29 +94,25 @@ class _ExpectedTreeService:
         judge = await self._service.get_judge(request.shard, request.min_position)
         return ShardStates(judge.get_block_states(request.addresses), judge.history_lost)
 
-    async def _iterate_states(
+    async def _iterate_addresses(
         self, shard: int, min_position: int, scope: Scope, changed_since: int
-    ) -> AsyncIterator[BlockStates]:
+    ) -> AsyncIterator[Int64Array]:
         """Yield the written blocks of `scope`, ascending.
 
         Enumerating the scope's units is fast where blocks are dense, and filtering all written
-        blocks where they are sparse. Alternating costs at most twice the better of the two.
+        blocks where they are sparse. Each step uses the one that gets further for the same cost.
         """
-        is_filtering = True
-        while len(scope.extents):
-            is_filtering = not is_filtering
-            extents = (
-                scope.extents if is_filtering else scope.units.intersect(scope.extents, _STEP_SIZE)
-            )
-            if not len(extents):
-                return
+        while len(extents := scope.units.intersect(scope.extents, _STEP_SIZE)):
             judge = await self._service.get_judge(shard, min_position)
-            states = judge.scan(extents.starts, extents.ends, changed_since, _STEP_SIZE)
-            is_truncated = len(states) == _STEP_SIZE
-            scope = scope.clip(int(states.addresses[-1] + 1 if is_truncated else extents.ends[-1]))
-            if is_filtering:
-                states = states.select_blocks(
-                    np.flatnonzero(scope.units.contains(states.addresses))
-                )
-            yield states
+            end, address_filter = int(extents.ends[-1]), None
+            if len(extents) > _STEP_SIZE // 2:
+                filter_end = judge.find_scan_end(int(extents.starts[0]), _FILTER_STEP_SIZE)
+                if filter_end > end:
+                    end, address_filter = min(filter_end, ADDRESS_LIMIT), scope.units.contains
+                    extents = scope.extents.clip(int(extents.starts[0]), end)
+            addresses = judge.scan_addresses(
+                extents.starts, extents.ends, changed_since, _STEP_SIZE, address_filter
+            )
+            scope = scope.clip(int(addresses[-1]) + 1 if len(addresses) == _STEP_SIZE else end)
+            yield addresses
             await asyncio.sleep(0)
