@@ -10,6 +10,7 @@ from stamphunt.audit.auditor import Auditor
 from stamphunt.audit.investigator import Investigator
 from stamphunt.cluster import protocol
 from stamphunt.cluster.monitor import MachineMonitor
+from stamphunt.cluster.placement_watch import wait_for_placement_change
 from stamphunt.cluster.publisher import Publisher
 from stamphunt.cluster.state import CoordinatorState, load_state, save_state
 from stamphunt.cluster.watchdog import CheckerUnavailableError, HistoryWatch
@@ -159,14 +160,24 @@ class Coordinator:
 
     async def _run_load(self) -> None:
         scenario = self._spec.scenario
+        placement = await self._target.get_placement()
         controller = LoadController(
-            self._context,
-            await self._target.get_placement(),
-            self._timeline,
-            self._auditor.get_unaudited_faults,
+            self._context, placement, self._timeline, self._auditor.get_unaudited_faults
         )
+
+        async def watch_placement() -> None:
+            if not self._spec.contract.confirms_fences:
+                await wait_for_placement_change(
+                    self._context, self._state, placement, self._target.get_placement
+                )
+                logger.warning("the placement changed; any server fault now delays all fences")
+                controller.mark_placement_stale()
+
         async with _run_in_background(
-            controller.run(), self._reaper.run(), self._publisher.sample_load(controller)
+            controller.run(),
+            watch_placement(),
+            self._reaper.run(),
+            self._publisher.sample_load(controller),
         ):
             if self._state.phase == "prefill":
                 await self._wait_for_clients(controller)

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from stamphunt.model.findings import FindingGroup
+from stamphunt.model.findings import FindingGroup, describe_unclassified
 from stamphunt.model.run import RunSpec
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.model.verdict import Counts, Outcome
@@ -23,10 +23,20 @@ def has_effect(event: FaultEvent) -> bool:
     return event.role in ("server", "metadata") and event.confirmed and event.block_writes > 0
 
 
+def describe_unconfirmed_faults(faults: Sequence[FaultEvent]) -> list[str]:
+    """Warn of planned faults that a crash of stamphunt may have kept from being applied."""
+    return [
+        f"fault {event.action} on {event.node} was scheduled, but never confirmed"
+        for event in faults
+        if event.planned and not (event.confirmed or event.error or event.end_seconds is None)
+    ]
+
+
 def decide_verdict(spec: RunSpec, evidence: Evidence) -> tuple[Outcome, list[str]]:
     """Return the verdict and its reasons. A proven finding stands whatever else happened."""
     failures = [group.describe_cause() for group in evidence.groups if group.waiver is None]
     doubts = [*evidence.checker_failures, *_find_doubts(spec, evidence)]
+    doubts += describe_unclassified(evidence.groups)
     waived = [
         f"waived: {group.describe_cause()} ({group.waiver})"
         for group in evidence.groups

@@ -9,7 +9,12 @@ from msgspec import json, msgpack, structs
 
 from stamphunt.audit.auditor import Auditor, AuditProgress
 from stamphunt.cluster import run_directory as files
-from stamphunt.cluster.decision import Evidence, decide_verdict, has_effect
+from stamphunt.cluster.decision import (
+    Evidence,
+    decide_verdict,
+    describe_unconfirmed_faults,
+    has_effect,
+)
 from stamphunt.cluster.monitor import MachineMonitor
 from stamphunt.cluster.protocol import STATUS_KEY, CpuUsage
 from stamphunt.cluster.state import CoordinatorState, save_state
@@ -185,6 +190,7 @@ class Publisher:
         timings.checker_cpu_seconds = round(self._cpu_usage.checker_seconds, 2)
         timings.target_cpu_seconds = round(self._cpu_usage.target_seconds, 2)
         fraction, seconds_left = self._get_progress(audit, timings.load_seconds)
+        warnings = [*self.monitor.get_warnings(), *describe_unconfirmed_faults(faults)]
         return structs.replace(
             self._template,
             verdict=outcome,
@@ -202,7 +208,7 @@ class Publisher:
             phase_fraction=fraction,
             phase_seconds_left=seconds_left,
             sample=self._sample if phase == "load" else None,
-            warnings=self.monitor.get_warnings()[:_MAX_LISTED_ITEMS],
+            warnings=warnings[:_MAX_LISTED_ITEMS],
         )
 
     def _get_progress(
