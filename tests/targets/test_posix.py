@@ -66,6 +66,43 @@ async def test_write_outcome_per_block(tmp_path, monkeypatch, writes, syncs, exp
     assert (await run_requests(session, (0, DATA))).statuses.tolist() == expected
 
 
+@pytest.mark.parametrize("direct_io", [True, False])
+async def test_write_between_the_calls_of_a_short_write_tears_no_block(
+    tmp_path, monkeypatch, direct_io
+):
+    session, path = open_session(tmp_path, direct_io)
+    write = os.pwrite
+
+    def write_short_and_overwrite(descriptor, data, offset):
+        monkeypatch.setattr(os, "pwrite", write)
+        write(descriptor, data[:BLOCK_SIZE], offset)
+        with path.open("r+b") as stream:  # another client, after 512 bytes of the second block
+            write(stream.fileno(), b"y" * BLOCK_SIZE, BLOCK_SIZE)
+        return BLOCK_SIZE + 512
+
+    monkeypatch.setattr(os, "pwrite", write_short_and_overwrite)
+    assert (await run_requests(session, (0, DATA))).statuses.tolist() == [OK] * 4
+    assert path.read_bytes()[: len(DATA)] == DATA
+
+
+async def test_calls_that_never_transfer_a_whole_block_complete(tmp_path, monkeypatch):
+    session, path = open_session(tmp_path, direct_io=False)
+    write = os.pwrite
+    monkeypatch.setattr(os, "pwrite", lambda file, data, offset: write(file, data[:1000], offset))
+    assert (await run_requests(session, (0, DATA))).statuses.tolist() == [OK] * 4
+    assert path.read_bytes()[: len(DATA) + 1] == DATA + b"\0"
+
+
+def test_short_replica_read_before_the_end_is_no_truncation(tmp_path, monkeypatch):
+    (tmp_path / "f0").write_bytes(DATA)
+    file = DirectoryReplicaReader(tmp_path).open_file("f0")
+    monkeypatch.setattr(file, "_is_direct", True)
+    script_calls(monkeypatch, "preadv", [BLOCK_SIZE + 512])
+    with pytest.raises(OSError, match="direct read ended") as error:
+        file.read_into(0, allocate_buffer(len(DATA)))
+    assert error.value.errno == errno.EIO
+
+
 async def test_full_file_system_refuses_the_rest_of_a_short_write(request, tmp_path):
     if not enter_namespaces(request):
         return

@@ -43,10 +43,14 @@ class DirectoryReplicaFile:
         total = 0
         while total < len(buffer):
             count = os.preadv(self._descriptor, [buffer[total:].data], offset + total)
-            total += count
-            # A direct read ends unaligned only at the end of the file.
-            if count == 0 or (self._is_direct and count % _PAGE_SIZE):
+            if count == 0:
                 break
+            if self._is_direct and count % _PAGE_SIZE:
+                if offset + total + count >= self.get_size():
+                    return total + count
+                # Before the end of the file this is a failing sector, and no truncation.
+                raise OSError(errno.EIO, f"a direct read ended at offset {offset + total + count}")
+            total += count
         return total
 
     def close(self) -> None:

@@ -37,7 +37,7 @@ class BlockingClient(Protocol):
     """
 
     def write(self, path: str, offset: int, data: memoryview) -> int:
-        """Return how many leading bytes are durable. The rest is then passed to another call."""
+        """Return how many leading bytes are durable. Another call then gets the other blocks."""
 
     def read_into(self, path: str, offset: int, buffer: memoryview) -> int:
         """Read past any client cache. Return the byte count, which is 0 at the end of the file."""
@@ -119,12 +119,20 @@ class ThreadedSession:
         data = batch.buffer[first * block_size : end * block_size].data
         statuses = batch.statuses[first:end]
         transfer = self._client.write if batch.is_write[index] else self._client.read_into
-        done = 0
+        done = touched = 0  # bytes
+        repeated_offset = -1
         try:
             while done < len(data) and (count := transfer(path, offset + done, data[done:])) > 0:
                 done += count
+                touched = max(touched, done)
+                # Another client's write could land between two calls that share a block, and tear
+                # it. So a partial block is transferred again from its start, once.
+                if done % block_size and (start := done - done % block_size) > repeated_offset:
+                    done = repeated_offset = start
         except WriteRefusedError:
-            statuses[-(-done // block_size) :] = BlockStatus.REFUSED  # a partial block is unknown
+            statuses[-(-touched // block_size) :] = (
+                BlockStatus.REFUSED
+            )  # a partial block is unknown
         except Exception as error:
             if time.monotonic() >= self._next_log_time:
                 self._next_log_time = time.monotonic() + _LOG_INTERVAL_SECONDS
