@@ -112,6 +112,13 @@ def _replace_duration(scenario: Scenario, duration: float) -> Scenario:
         for fault in scenario.faults
         if fault.phase != "load" or get_first_seconds(fault) < duration
     ]
+    server_faults = [fault for fault in scenario.faults if fault.role == "server"]
+    load_faults = [fault for fault in server_faults if fault.phase == "load"]
+    if load_faults and duration <= (first_seconds := min(map(get_first_seconds, load_faults))):
+        raise ConfigurationError(
+            f"--duration {duration:g}s leaves out every server fault of the load, so that `pass` "
+            f"would prove nothing about them; the first begins at {first_seconds:g} s"
+        )
     for name, kept, listed in (
         ("faults", faults, scenario.faults),
         ("workload phases", phases, scenario.workload.phases),
