@@ -141,6 +141,7 @@ async def test_write_that_never_ends_and_failing_reads_are_pending(tmp_path):
     assert (progress.is_complete, cluster.ledger.count) == (False, 0)
     assert (progress.replica_blocks_pending, progress.blocks_read_back) == (3, 511)
     assert any("with errors" in reason for reason in progress.pending_reasons)
+    assert any("/f1, block 300" in reason for reason in progress.pending_reasons)
 
 
 @pytest.mark.parametrize(

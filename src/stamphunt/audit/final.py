@@ -83,6 +83,9 @@ class FinalAudit:
                 names = ", ".join(self._spec.server_names[server] for server in servers)
                 timeout = get_final_timeout(self._spec)
                 problem = f"no progress for {timeout:g} s on the replica set [{names}]"
+                for event in active if sweep.is_read_back else []:
+                    if event.role == "client":
+                        problem += f", while {event.node} has not come back from {event.action}"
             if problem:
                 copies = 1 if sweep.is_read_back else len(servers)
                 counts[sweep.is_read_back, problem] += sweep.count_pending_blocks() * copies

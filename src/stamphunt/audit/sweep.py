@@ -16,7 +16,7 @@ from stamphunt.audit.replica_sets import ReplicaSet
 from stamphunt.audit.scope import Extents, Scope
 from stamphunt.audit.sources import SourceError, SourceGroup, create_handle
 from stamphunt.model.content import UNREADABLE
-from stamphunt.model.layout import FILE_SHIFT
+from stamphunt.model.layout import FILE_SHIFT, split_address
 from stamphunt.transport.method import RpcError
 
 logger = logging.getLogger(__name__)
@@ -182,7 +182,11 @@ class Sweep:
         delay = self._comparator.context.spec.contract.heal_window
         self.problem = "they are being written, or an unknown write may still change them"
         if self.is_read_back and (observation.contents == UNREADABLE).any():
-            self.problem, delay = "the store answers their reads with errors", _RETRY_SECONDS
+            failed = observation.addresses[observation.contents[0] == UNREADABLE]
+            file_index, block = split_address(int(failed[0]))
+            path = self._comparator.context.spec.layout.get_path(file_index)
+            self.problem = f"the store answers their reads with errors, as in {path}, block {block}"
+            delay = _RETRY_SECONDS
         is_new_work = attempt < _MAX_ATTEMPTS
         due_seconds = observation.seconds + delay
         if is_new_work:
