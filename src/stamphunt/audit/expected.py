@@ -11,7 +11,7 @@ from collections.abc import AsyncIterator
 import numpy as np
 
 from stamphunt.audit import protocol
-from stamphunt.audit.partition import AddressPartition, has_changed_since
+from stamphunt.audit.partition import AddressPartition, get_geometry, has_changed_since
 from stamphunt.audit.protocol import (
     ExpectedRequest,
     ExpectedTree,
@@ -102,6 +102,17 @@ class _ExpectedTreeService:
         Enumerating the scope's units is fast where blocks are dense, and filtering all written
         blocks where they are sparse. Each step uses the one that gets further for the same cost.
         """
+        if not changed_since and (
+            partition := await self._get_partition(shard, min_position, scope)
+        ):
+            while len(scope.extents):
+                judge = await self._service.get_judge(shard, min_position)
+                start = int(scope.extents.starts[0])
+                addresses, end = partition.read_window(judge, start, scope.units)
+                yield addresses[scope.extents.contains(addresses)]
+                scope = scope.clip(end)
+                await asyncio.sleep(0)
+            return
         while len(extents := scope.units.intersect(scope.extents, _STEP_SIZE)):
             judge = await self._service.get_judge(shard, min_position)
             end, address_filter = int(extents.ends[-1]), None
@@ -116,3 +127,22 @@ class _ExpectedTreeService:
             scope = scope.clip(int(addresses[-1]) + 1 if len(addresses) == _STEP_SIZE else end)
             yield addresses
             await asyncio.sleep(0)
+
+    async def _get_partition(
+        self, shard: int, min_position: int, scope: Scope
+    ) -> AddressPartition | None:
+        """Return a partition for a wide scope of one set among several, once writes have ended."""
+        units, block_count = scope.units, scope.count_blocks()
+        is_wide = block_count > _STEP_SIZE * units.unit_blocks
+        if not is_wide or scope.extents.count_blocks() < 2 * block_count:
+            return None
+        judge = await self._service.get_judge(shard, min_position)
+        partition = self._partitions.pop(shard, None)
+        position = partition.position if partition else self._seen_positions.get(shard, 0)
+        self._seen_positions[shard] = judge.position
+        if position > judge.position or has_changed_since(judge, position):
+            return None
+        if not partition or partition.geometry != get_geometry(units):
+            partition = AddressPartition(self._directory, position, units)
+        self._partitions[shard] = partition
+        return partition

@@ -23,7 +23,11 @@ _ADDRESS_BYTES = 8
 
 
 def has_changed_since(judge: Judge, position: int) -> bool:
-    return bool(len(judge.scan(np.array([0]), np.array([ADDRESS_LIMIT]), position, 1)))
+    return bool(len(judge.scan_addresses(np.array([0]), np.array([ADDRESS_LIMIT]), position, 1)))
+
+
+def get_geometry(units: Units) -> tuple[int, int, int]:
+    return units.unit_blocks, units.units_per_file, units.period
 
 
 class _Window(NamedTuple):
@@ -39,7 +43,7 @@ class AddressPartition:
 
     def __init__(self, directory: Path, position: int, units: Units) -> None:
         self.position = position
-        self.geometry = units.unit_blocks, units.units_per_file, units.period
+        self.geometry = get_geometry(units)
         self._file = tempfile.TemporaryFile(dir=directory)  # noqa: SIM115
         self._windows: list[_Window] = []
 
@@ -62,9 +66,9 @@ class AddressPartition:
         start, offset = (
             (self._windows[-1].end, self._windows[-1].offsets[-1]) if self._windows else (0, 0)
         )
-        addresses = judge.scan(
+        addresses = judge.scan_addresses(
             np.array([start]), np.array([ADDRESS_LIMIT]), 0, WINDOW_SIZE
-        ).addresses
+        )
         indexes = compute_unit(addresses, unit_blocks, units_per_file) % period
         order = np.argsort(indexes, kind="stable")
         self._file.seek(offset * _ADDRESS_BYTES)
