@@ -121,7 +121,7 @@ def observe_load(directory, run, duration):
     endpoints = json.loads((directory / "run.json").read_text())["endpoints"]
     time.sleep(duration / 6)
     first_requests, first_processes = scrape_requests(endpoints), sample_processes()
-    time.sleep(max(0, load_begin + duration * 3 / 4 - time.monotonic()))
+    time.sleep(max(0, load_begin + duration * 2 / 3 - time.monotonic()))
     last_requests, last_processes = scrape_requests(endpoints), sample_processes()
     rates, cores = Counter(), Counter()
     for name in first_requests.keys() & last_requests.keys():
@@ -138,10 +138,10 @@ def observe_load(directory, run, duration):
         "processes": len(last_processes),
         "threads": sum(sample[3] for sample in last_processes.values()),
         "machine_memory_mib": (available_bytes - psutil.virtual_memory().available) // MIB,
+        "private_mib": measure_private_memory(last_processes),
         "connections": dict(count_connections(endpoints).most_common()),
         "requests_per_second": {method: round(rate, 1) for method, rate in sorted(rates.items())},
         "cores": {kind: round(value, 2) for kind, value in cores.most_common()},
-        "private_mib": measure_private_memory(last_processes),
     }
 
 

@@ -45,6 +45,15 @@ def test_sorted_index_equals_a_dictionary(seed, tmp_path, monkeypatch):
         ]
         found = index.scan_keys(np.array(starts), np.array(ends), minimum, limit)
         assert found.tolist() == matching[:limit]
+        found = index.scan_keys(
+            np.array(starts), np.array(ends), minimum, limit, lambda keys: keys % 7 == 0
+        )
+        assert found.tolist() == [key for key in matching if key % 7 == 0][:limit]
+
+        end = index.find_scan_end(starts[0], 20)
+        assert end > starts[0]
+        assert sum(starts[0] < key < end for key in expected) <= 20 * index.run_count
+        assert end == sorted_index.NO_END or end in expected
     assert index.run_count < 20
 
 

@@ -12,6 +12,7 @@ import numpy as np
 import uvloop
 from msgspec import json
 
+from stamphunt.audit.expected import serve_expected_trees
 from stamphunt.history import warmup
 from stamphunt.history.client import HistoryClient
 from stamphunt.history.service import JudgeService
@@ -193,6 +194,7 @@ async def run_judge(directory, name):
     warmup.load_kernels()
     context = create_context(load_cluster_file(directory)[0], name, directory)
     service = JudgeService(context)
+    serve_expected_trees(context, service)
     context.network.listen(name)
     await service.run()
 

@@ -114,7 +114,10 @@ class Units(Struct, array_like=True, eq=False):
 
     def contains(self, addresses: Int64Array) -> BoolArray:
         units = compute_unit(addresses, self.unit_blocks, self.units_per_file)
-        result: BoolArray = self._count_before(units + 1) > self._count_before(units)
+        is_member = np.zeros(self.period, np.bool_)
+        is_member[self.members] = True
+        # NumPy vectorizes a division by a scalar, but not a remainder.
+        result: BoolArray = is_member[units - units // self.period * self.period]
         return result
 
     def count_blocks(self, extents: Extents) -> int:

@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 
 from stamphunt.history.index.files import CorruptFileError
+from stamphunt.history.index.sorted_index import KeyFilter
 from stamphunt.history.judge_types import (
     BlockStates,
     JudgeCounts,
@@ -146,10 +147,25 @@ class Judge:
 
         Only the sorted, disjoint extents `[starts[i], ends[i])` are searched.
         """
+        return self.get_block_states(self.scan_addresses(starts, ends, changed_since, limit))
+
+    def scan_addresses(
+        self,
+        starts: Int64Array,
+        ends: Int64Array,
+        changed_since: int,
+        limit: int,
+        address_filter: KeyFilter | None = None,
+    ) -> Int64Array:
+        """Like `scan`, without the states. With `address_filter`, the extents bound the cost."""
         self._state.flush_blocks()
         self._state.compact_indexes()
         minimum = min(max(changed_since, 0), self.position + 1) << cache.FLAG_BITS
-        return self.get_block_states(self._state.blocks.scan_keys(starts, ends, minimum, limit))
+        return self._state.blocks.scan_keys(starts, ends, minimum, limit, address_filter)
+
+    def find_scan_end(self, start: int, block_count: int) -> int:
+        """Return an address above `start`, with roughly `block_count` written blocks between."""
+        return self._state.blocks.find_scan_end(start, block_count)
 
     def get_unsettled_writers(self) -> Int64Array:
         """Return the writers with an open operation or an unknown write without a fence."""

@@ -6,6 +6,7 @@ rows in the newest run that has it.
 
 from bisect import bisect_right
 from collections import deque
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -13,12 +14,15 @@ import numpy as np
 from stamphunt.history.index import kernels
 from stamphunt.history.index.files import FileStore
 from stamphunt.history.index.segment import Segment, freeze_array
-from stamphunt.model.arrays import Int64Array
+from stamphunt.model.arrays import BoolArray, Int64Array
 
 MERGE_FAN_IN = 4
 MERGE_STEP_ROWS = 1 << 17
 SEGMENT_ROWS = 1 << 20
 MAX_UNSAVED_ROWS = 1 << 15  # a smaller segment stays in memory until a checkpoint
+NO_END = (1 << 63) - 1
+
+KeyFilter = Callable[[Int64Array], BoolArray]
 
 
 class _Run:
@@ -127,11 +131,17 @@ class SortedIndex:
         return output[:total]
 
     def scan_keys(
-        self, starts: Int64Array, ends: Int64Array, minimum: int, limit: int
+        self,
+        starts: Int64Array,
+        ends: Int64Array,
+        minimum: int,
+        limit: int,
+        key_filter: KeyFilter | None = None,
     ) -> Int64Array:
         """Return the first `limit` keys in the extents that have a last column >= `minimum`.
 
         The extents are sorted and disjoint. A key's last column must not decrease over time.
+        With `key_filter`, only the keys that it marks count, and all rows in the extents are read.
         """
         starts, ends = freeze_array(starts), freeze_array(ends)
         keys = np.zeros(0, np.int64)
@@ -144,17 +154,34 @@ class SortedIndex:
                     break
                 if segment.maximum < minimum:
                     continue
-                output = np.empty(min(limit, len(segment.rows)), np.int64)
+                capacity = len(segment.rows) if key_filter else min(limit, len(segment.rows))
+                output = np.empty(capacity, np.int64)
                 selected_ends = ends[selected]
                 if len(keys) == limit:
                     selected_ends = freeze_array(np.minimum(selected_ends, keys[-1]))
                 count = kernels.scan_keys(
                     segment.rows, segment.summary, starts[selected], selected_ends, minimum, output
                 )
-                if count:
-                    parts = [freeze_array(part.reshape(-1, 1)) for part in (keys, output[:count])]
+                found = output[:count]
+                if count and key_filter:
+                    found = found[key_filter(found)]
+                if len(found):
+                    parts = [freeze_array(part.reshape(-1, 1)) for part in (keys, found)]
                     keys = _merge_pair(parts)[:limit, 0]
         return keys
+
+    def find_scan_end(self, start: int, row_count: int) -> int:
+        """Return a key above `start`, before which each run has at most about `row_count` rows."""
+        end = NO_END
+        for run in self._runs:
+            remaining_count = row_count
+            for segment in run.segments[run.last_keys.searchsorted(start) :]:
+                index = bisect_right(segment.rows[:, 0], start) + remaining_count
+                if index < len(segment.rows):
+                    end = min(end, segment.rows.item(index, 0))
+                    break
+                remaining_count = index - len(segment.rows)
+        return end
 
     def advance_merge(self) -> None:
         """Do one bounded step of the smallest merge in progress."""
