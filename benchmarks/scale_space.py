@@ -120,7 +120,7 @@ class PrefilledHistory:
         contents = newest_first["content"][indexes]
 
         async def measure_trees(scopes):
-            """Return the median milliseconds."""
+            """Return the milliseconds of each."""
             durations = []
             for scope in scopes:
                 started_at = time.monotonic()
@@ -129,7 +129,7 @@ class PrefilledHistory:
                 is_inside = scope.contains(addresses)
                 tree = HashTree(addresses[is_inside], contents[is_inside], TREE_KEY)
                 assert np.array_equal(node, tree.get_nodes(root))
-            return round(1000 * np.median(durations), 1)
+            return [round(1000 * seconds, 1) for seconds in durations]
 
         units_per_file = self._layout.file_blocks // UNIT_BLOCKS
         sets = [
@@ -141,6 +141,7 @@ class PrefilledHistory:
             "written_blocks": len(addresses),
             "block_index_bytes": index_bytes,
             "tree_of_one_batch_ms": await measure_trees(batches),
+            # The first filters the index, as under load. The second groups it for all others.
             "tree_of_one_replica_set_ms": await measure_trees(sets),
             "node_private_mib": measure_memory(cluster)["node_private_mib"],
             # An audit never builds this one, whose memory grows with the written blocks.

@@ -105,6 +105,8 @@ class _ExpectedTreeService:
         if not changed_since and (
             partition := await self._get_partition(shard, min_position, scope)
         ):
+            # Later searches reuse the windows, so a judge that is replaying must not build one.
+            min_position = max(min_position, partition.position)
             while len(scope.extents):
                 judge = await self._service.get_judge(shard, min_position)
                 start = int(scope.extents.starts[0])
