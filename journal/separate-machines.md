@@ -1,0 +1,49 @@
+# What broke on separate machines
+
+The runs went from 5 network namespaces to 11, 38 and 250 virtual machines. `docs/scale.md` has the
+final figures. Each step found faults that the smaller ones could not.
+
+## An etcd outage gave 116 false findings (namespaces)
+
+etcd lost its quorum for 6 s while a reference server was healing. The store keeps its membership in
+etcd, so it could not finish, but the heal window ran on. The findings were true of the replicas and
+false as a verdict: the timeline lacked a fault.
+
+Recording outages only as the coordinator sees them would miss a server machine that is cut off from
+etcd alone. So each server machine's agent reads a key twice a second, and 2 s without an answer is a
+fault of that machine's servers.
+
+## The bug-free store failed with 1,364 findings (38 machines, 80 servers)
+
+After a kill, the rate fell from 4,000 to about 2,000 block writes/s and stayed there. Replicas with
+no fault stayed out of sync for over 30 s. One machine logged 25,753 aborted TLS handshakes.
+
+Gateways and servers opened a new connection for each query to a suspected server, and gave up on it
+after as little as 50 ms. On loopback that is cheap. With TLS it costs 13 ms of CPU for both sides
+together, so suspecting a slow server kept it slow. The first guess was that OpenBLAS threads had
+inflated that measurement; it was the same without them.
+
+| Change | Effect |
+|---|---|
+| No TLS session tickets | 14.2 to 13.1 ms per connection, one run each, within the noise |
+| Queries share one connection per server, a connect is never abandoned, gateways connect before the load | The store's CPU time fell from 1,850 to 625 s, abandoned reads from 43,661 to 0, and the run passed |
+
+## The journal never elected a leader (250 machines)
+
+Runs of a cluster use the same ports. One history node still ran the previous run for a second, and
+answered heartbeats with epoch 10. The new nodes adopted that epoch, found epoch 0 in etcd, and waited
+for ever. The same overlap could have sent records to the wrong run. The connection token now includes
+the run ID. The load also ran its clock down while it was paused for the silent judges, so it now
+starts only after they have answered.
+
+etcd was at 80% of two cores per member in that run. Every node fetched the whole run description
+once a second over a new TLS connection. Nodes now keep their connection and poll a small key.
+
+## The final audit was quadratic (250 machines)
+
+With 2 million block writes, the final audit took 146 s, with the judges' CPUs saturated. The block
+index is in address order, and a replica set's blocks are spread over all of it. So each of the 400
+sets filtered the whole index: twice for the replicas, and twice for the read-back.
+
+Once writes have ended, each judge now groups its addresses by placement index, once, in a temporary
+file. `scale-expected-trees.md` compares that with a faster filter.
