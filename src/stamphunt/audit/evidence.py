@@ -11,6 +11,7 @@ from stamphunt.model.content import (
     split_stamp,
 )
 from stamphunt.model.findings import (
+    STALE_KINDS,
     WRONG_REPLICA_STATES,
     Finding,
     FindingKind,
@@ -25,9 +26,6 @@ from stamphunt.stamp.blocks import describe_sectors, generate_block
 ReplicaState = Literal["correct", "wrong", "overwritten", "unreachable"]
 
 MAX_FAULTS = 8
-# Valid content that is illegal has one of the first kinds, unless its write explains it better.
-STALE_KINDS = (FindingKind.LOST_WRITE, FindingKind.STALE_READ, FindingKind.REPLICA_MISMATCH)
-WRITE_KINDS = (FindingKind.REFUSED_WRITE_APPLIED, FindingKind.LATE_WRITE)
 
 _MAX_NAMED_STAMPS = 3
 

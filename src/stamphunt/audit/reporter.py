@@ -6,8 +6,6 @@ from dataclasses import dataclass
 import numpy as np
 
 from stamphunt.audit.evidence import (
-    STALE_KINDS,
-    WRITE_KINDS,
     ReplicaState,
     describe_replica,
     get_block_bytes,
@@ -23,7 +21,14 @@ from stamphunt.history.judge_types import DEFECT_KINDS
 from stamphunt.history.ledger import BriefFindings
 from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.content import MISSING, Defect, split_stamp
-from stamphunt.model.findings import Finding, FindingKind, FindingSource, Stamp
+from stamphunt.model.findings import (
+    STALE_KINDS,
+    WRITE_KINDS,
+    Finding,
+    FindingKind,
+    FindingSource,
+    Stamp,
+)
 from stamphunt.model.layout import split_address
 from stamphunt.model.run import RunSpec
 from stamphunt.model.timeline import FaultView

@@ -10,7 +10,10 @@ from msgspec import Struct, json, structs
 
 from stamphunt.history.pair_set import PairSet
 from stamphunt.model.arrays import BoolArray, Int64Array
+from stamphunt.model.content import PREFILL_STAMP
 from stamphunt.model.findings import (
+    STALE_KINDS,
+    WRITE_KINDS,
     WRONG_REPLICA_STATES,
     Finding,
     FindingGroup,
@@ -46,6 +49,7 @@ class BriefFindings(Struct):
 class _Group:
     count: int = 0
     detailed_count: int = 0
+    unclassified_count: int = 0
     file_indexes: set[int] = field(default_factory=set)
 
 
@@ -100,20 +104,24 @@ class FindingLedger:
     def add_finding(self, finding: Finding, is_admitted: bool = False) -> bool:
         """Return whether `finding` is new. Without room for its detail, it is only counted."""
         brief = summarize_finding(finding)
-        if not self.add_brief(brief):
+        if not self.add_brief(brief, has_operations=bool(finding.operations)):
             return False
         if (is_admitted or self.admit_finding(finding)) and len(self.findings) < self._max_detailed:
             self._groups[_get_cause(brief)].detailed_count += 1
             self.findings.append(structs.replace(finding, waiver=self._waivers.get(finding.kind)))
         return True
 
-    def add_brief(self, brief: BriefFindings) -> int:
+    def add_brief(self, brief: BriefFindings, has_operations: bool = False) -> int:
         """Return the number of new findings."""
-        addresses = brief.addresses[self._get_keys(brief.kind).add(brief.addresses, brief.contents)]
+        is_new = self._get_keys(brief.kind).add(brief.addresses, brief.contents)
+        addresses = brief.addresses[is_new]
         if len(addresses):
             group = self._groups.setdefault(_get_cause(brief), _Group())
             group.count += len(addresses)
             group.file_indexes.update(np.unique(addresses >> FILE_SHIFT).tolist())
+            if not has_operations and self._may_hide_unwaived_kind(brief):
+                # Zeros and the prefill stamp belong to no refused or unknown write.
+                group.unclassified_count += int((brief.contents[is_new] > PREFILL_STAMP).sum())
             self.count += len(addresses)
             self.waived_count += len(addresses) if brief.kind in self._waivers else 0
         return len(addresses)
@@ -152,6 +160,7 @@ class FindingLedger:
                 count=group.count,
                 file_count=len(group.file_indexes),
                 waiver=self._waivers.get(kind),
+                unclassified_count=group.unclassified_count,
             )
             for (kind, source, servers), group in sorted(
                 self._groups.items(), key=lambda item: (-item[1].count, item[0])
@@ -170,6 +179,15 @@ class FindingLedger:
         with temporary_path.open("wb") as stream:
             stream.writelines(json.encode(item) + b"\n" for item in self.get_sorted_findings())
         temporary_path.replace(path)
+
+    def _may_hide_unwaived_kind(self, brief: BriefFindings) -> bool:
+        """The judge tells WRITE_KINDS from STALE_KINDS itself. The audit needs the operations."""
+        return (
+            brief.source != "read"
+            and brief.kind in STALE_KINDS
+            and brief.kind in self._waivers
+            and not all(kind in self._waivers for kind in WRITE_KINDS)
+        )
 
     def _get_used_room(self) -> int:
         return max(self._admitted_count, len(self.findings))

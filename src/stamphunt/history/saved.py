@@ -30,6 +30,7 @@ from stamphunt.model.arrays import RecordArray
 from stamphunt.model.check_result import CheckResult
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.explanation import BlockExplanation
+from stamphunt.model.findings import describe_unclassified
 from stamphunt.model.layout import Layout, make_address
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import Consistency
@@ -111,6 +112,7 @@ def check_saved_run(run_directory: Path, consistency: Consistency | None = None)
             _merge_violations(spec.layout, ledger, events, noted)
 
     groups = ledger.get_groups()
+    doubts += describe_unclassified(groups)
     failures = [group.describe_cause() for group in groups if group.waiver is None]
     waived = [
         f"waived: {group.describe_cause()} ({group.waiver})"

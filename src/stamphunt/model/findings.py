@@ -1,5 +1,6 @@
 """Findings, as they appear in `findings.jsonl`."""
 
+from collections.abc import Iterable
 from enum import StrEnum
 from typing import Literal
 
@@ -24,6 +25,10 @@ class FindingKind(StrEnum):
 
 
 FindingSource = Literal["read", "audit", "read_back"]
+
+# Valid content that is illegal has one of the first kinds, unless its write explains it better.
+STALE_KINDS = (FindingKind.LOST_WRITE, FindingKind.STALE_READ, FindingKind.REPLICA_MISMATCH)
+WRITE_KINDS = (FindingKind.REFUSED_WRITE_APPLIED, FindingKind.LATE_WRITE)
 
 WRONG_REPLICA_STATES = ("wrong", "missing", "unreadable")
 
@@ -105,7 +110,19 @@ class FindingGroup(Struct, kw_only=True):
     count: int
     file_count: int
     waiver: str | None = None
+    # Waived findings whose write was not looked up, so that they may be of an unwaived kind.
+    unclassified_count: int = 0
 
     def describe_cause(self) -> str:
         servers = f" on {', '.join(self.servers)}" if self.servers else ""
         return f"{self.count:,} {self.kind} in {self.file_count:,} file(s){servers}"
+
+
+def describe_unclassified(groups: Iterable[FindingGroup]) -> list[str]:
+    """Return the reasons why the waivers may not cover all findings."""
+    return [
+        f"{group.unclassified_count:,} of the waived {group.describe_cause()} may be "
+        f"{' or '.join(WRITE_KINDS)}: their writes were not looked up"
+        for group in groups
+        if group.unclassified_count
+    ]
