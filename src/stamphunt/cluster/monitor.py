@@ -133,7 +133,8 @@ class MachineMonitor:
                     f"agent-{index}", protocol.GET_REPORT, None, _CALL_TIMEOUT_SECONDS
                 )
             except RpcError as error:
-                self.errors[index] = str(error)
+                if self.is_starting or index not in self.errors:
+                    self.errors[index] = str(error)
                 if not self.is_starting:
                     await self._begin_events("unreachable", self._nodes[index])
                 return
