@@ -52,7 +52,8 @@ of all journals followed by SIGKILL of the whole run.
 3. `--resume` hung, and ignored SIGTERM, if the run was killed during a client host's fault. The
    agent undid the fault before the metadata store was up. Campaign seed 103 found it. Fixed.
 4. A run that was killed between a fault's event and its application skipped that fault, and passed
-   without a warning. Seen once, with seed 104; it depends on timing. Reported, and not retested.
+   without a warning. Seen once, with seed 104; it depends on timing. A warning was added; this
+   check has not retested it.
 
 ## Campaign
 
@@ -70,7 +71,8 @@ with injected defects, with 831 fault events and 899,197 block operations. The o
 | 2 | `inconclusive`: most reads timed out, during the peak of the machine's load |
 | 2 | `inconclusive`: no server fault hit a write. The campaign now schedules one first |
 
-No run had a false finding.
+No run had a false finding. The seeds of those nine were run again, and met every check. A kept run
+directory takes about 300 MB; keeping too many helped fill the shared disk once.
 
 ## Mistakes that a vendor could make
 
@@ -104,6 +106,6 @@ Each was tried once or twice, outside the suite.
 - The prefill's intents, order between different blocks, and `reverted_write`.
 - A wrong read whose client is killed before it journals the result. No record of it can exist.
 
-The manual lacked the probe file's index (`file_count`), the fields of `Placement` and `Contract`,
+At the time the manual lacked the probe file's index (`file_count`), the fields of `Placement` and `Contract`,
 `Layout`, and that a client's session ID is its writer. They came from introspection and trial. The
 payload function is not documented, so the oracle compares payloads by checksum.
