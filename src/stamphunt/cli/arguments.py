@@ -111,7 +111,7 @@ def _add_run_commands(commands: _Commands) -> None:
     verify.add_argument("directory", type=Path, metavar="DIR", help=_RUN_HELP)
     _add_machine_options(verify)
 
-    fault = commands.add("fault", "queries:mark_fault", "record a fault injected by another tool")
+    fault = commands.add("fault", "fault:mark_fault", "record a fault injected by another tool")
     fault.add_argument("location", type=Path, metavar="DIR", help=_LOCATION_HELP)
     fault.add_argument(
         "event", choices=["begin", "end"], help="begin before the fault, end after the recovery"
@@ -121,7 +121,7 @@ def _add_run_commands(commands: _Commands) -> None:
 
 def _add_history_commands(commands: _Commands) -> None:
     explain = commands.add(
-        "explain", "queries:show_block", "print what a block may hold, and its history"
+        "explain", "explain:show_block", "print what a block may hold, and its history"
     )
     explain.add_argument("location", type=Path, metavar="DIR", help=_LOCATION_HELP)
     explain.add_argument("file", metavar="FILE", help="the file as in a finding, or a name like f3")

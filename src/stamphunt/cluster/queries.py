@@ -1,4 +1,4 @@
-"""Commands that talk to a run from outside: `explain`, `fault` and a cluster's `status`."""
+"""Commands that talk to a run from outside: `fault` and a cluster's `status`."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
@@ -14,12 +14,8 @@ from stamphunt.cluster.machine import MachineRun
 from stamphunt.cluster.run_directory import CLUSTER_LINK, get_running_pid, read_spec
 from stamphunt.cluster.status_query import mark_as_stopped
 from stamphunt.faults.environment import join_network_namespace
-from stamphunt.history.client import HistoryClient
-from stamphunt.history.saved import explain_saved_block, resolve_address
-from stamphunt.journal.client import JournalClient
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.model.errors import ConfigurationError
-from stamphunt.model.explanation import BlockExplanation
 from stamphunt.model.run import COORDINATOR
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.model.verdict import Verdict
@@ -42,24 +38,12 @@ def read_cluster_status(cluster_file: Path) -> Verdict:
             raise ConfigurationError(f"the run on {cluster_file} has not published a status yet")
         return msgpack.decode(entry.value, type=Verdict)
 
-    status = _query_run(run, read_entry)
+    status = query_run(run, read_entry)
     return status if is_running or status.phase == "done" else mark_as_stopped(status)
 
 
-def explain_block(location: Path, file: str, block: int) -> BlockExplanation:
-    run = _locate_live_run(location)
-    if run is None:
-        return explain_saved_block(
-            location, resolve_address(read_spec(location).layout, file, block)
-        )
-    address = resolve_address(run.spec.layout, file, block)
-    return _query_run(
-        run, lambda context: HistoryClient(context, JournalClient(context)).explain_block(address)
-    )
-
-
 def record_fault(location: Path, begin: bool, server: str) -> FaultEvent:
-    run = _locate_live_run(location)
+    run = locate_live_run(location)
     if run is None:
         read_spec(location)
         raise ConfigurationError(f"the run in {location} is not running")
@@ -74,7 +58,7 @@ def record_fault(location: Path, begin: bool, server: str) -> FaultEvent:
             except RpcError:
                 await asyncio.sleep(0.2)  # the coordinator may be restarting
 
-    return _query_run(run, call_coordinator)
+    return query_run(run, call_coordinator)
 
 
 def _locate_cluster_run(cluster_file: Path) -> tuple[MachineRun, bool]:
@@ -88,7 +72,7 @@ def _locate_cluster_run(cluster_file: Path) -> tuple[MachineRun, bool]:
     return run, is_running
 
 
-def _locate_live_run(location: Path) -> MachineRun | None:
+def locate_live_run(location: Path) -> MachineRun | None:
     if location.is_file():
         return _locate_cluster_run(location)[0]
     pid = get_running_pid(location)
@@ -106,7 +90,7 @@ def _locate_live_run(location: Path) -> MachineRun | None:
     )
 
 
-def _query_run(run: MachineRun, query: Callable[[NodeContext], Awaitable[T]]) -> T:
+def query_run(run: MachineRun, query: Callable[[NodeContext], Awaitable[T]]) -> T:
     async def run_query() -> T:
         context = run.create_context("query-0", Disk(run.directory), None)
         try:

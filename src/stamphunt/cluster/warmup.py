@@ -3,12 +3,14 @@
 import importlib
 import multiprocessing
 import sys
+from functools import cache
 
 from stamphunt.stamp import kernels
 
 _MODULES = [f"stamphunt.{package}.warmup" for package in ("history", "workload", "audit")]
 
 
+@cache
 def load_all_kernels() -> None:
     kernels.load_kernels()
     if kernels.fill_range.stats.cache_misses:

@@ -1,12 +1,11 @@
-"""`stamphunt explain` and `stamphunt fault`."""
+"""`stamphunt explain`."""
 
 from argparse import Namespace
 
 from stamphunt.cli.output import print_json, print_lines
-from stamphunt.cluster.queries import explain_block, record_fault
+from stamphunt.cluster.explain import explain_block
 from stamphunt.model.explanation import BlockExplanation
 from stamphunt.report.finding_text import format_stamps, list_operations
-from stamphunt.report.verdict_text import describe_fault
 
 
 def show_block(arguments: Namespace) -> int:
@@ -15,15 +14,6 @@ def show_block(arguments: Namespace) -> int:
         print_json(explanation)
     else:
         print_lines(describe_explanation(explanation))
-    return 0
-
-
-def mark_fault(arguments: Namespace) -> int:
-    event = record_fault(arguments.location, arguments.event == "begin", arguments.server)
-    if arguments.json:
-        print_json(event)
-    else:
-        print_lines([f"Recorded: {describe_fault(event)}"])
     return 0
 
 
