@@ -5,12 +5,17 @@ import pytest
 from msgspec import structs
 
 from stamphunt.audit import reporter
-from stamphunt.cluster.decision import Evidence, decide_verdict, describe_unconfirmed_faults
+from stamphunt.cluster.decision import (
+    Evidence,
+    decide_verdict,
+    describe_unconfirmed_faults,
+    describe_weak_settings,
+)
 from stamphunt.history.ledger import BriefFindings, FindingLedger
 from stamphunt.model.content import PREFILL_STAMP, make_stamp
 from stamphunt.model.findings import WRITE_KINDS, FindingKind
 from stamphunt.model.records import RecordKind
-from stamphunt.model.scenario import Waiver
+from stamphunt.model.scenario import Contract, Scenario, Waiver, WorkloadSettings
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.model.verdict import Counts
 from tests.support.audit import start_cluster
@@ -74,6 +79,14 @@ async def test_waiver_hides_no_refused_write_after_a_lookup_timeout(
     for finding in cluster.ledger.findings:
         ledger.add_finding(finding)
     assert (ledger.count, get_outcome(ledger)) == (1 + has_refused_write, expected)
+
+
+def test_one_replica_and_a_run_without_writes_get_warnings():
+    assert describe_weak_settings(SPEC) == []
+    workload = WorkloadSettings(read_fraction=1.0, prefill_fraction=0.0)
+    spec = create_spec([], Scenario(workload=workload), Contract(heal_window=1.0, replica_count=1))
+    replica_warning, write_warning = describe_weak_settings(spec)
+    assert "replica_count = 1" in replica_warning and "no block is written" in write_warning
 
 
 def test_only_a_fault_that_ended_without_confirmation_or_error_gets_a_warning():

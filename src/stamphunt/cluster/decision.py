@@ -32,6 +32,16 @@ def describe_unconfirmed_faults(faults: Sequence[FaultEvent]) -> list[str]:
     ]
 
 
+def describe_weak_settings(spec: RunSpec) -> list[str]:
+    """Warn of legal settings under which `pass` says less than its reason suggests."""
+    warnings = []
+    if spec.contract.replica_count == 1:
+        warnings.append("contract.replica_count = 1, so one copy of each block is enough to pass")
+    if spec.scenario.workload.read_fraction == 1 and not spec.layout.prefill_blocks:
+        warnings.append("workload.read_fraction = 1 without a prefill, so no block is written")
+    return warnings
+
+
 def decide_verdict(spec: RunSpec, evidence: Evidence) -> tuple[Outcome, list[str]]:
     """Return the verdict and its reasons. A proven finding stands whatever else happened."""
     failures = [group.describe_cause() for group in evidence.groups if group.waiver is None]

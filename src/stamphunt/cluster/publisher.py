@@ -13,6 +13,7 @@ from stamphunt.cluster.decision import (
     Evidence,
     decide_verdict,
     describe_unconfirmed_faults,
+    describe_weak_settings,
     has_effect,
 )
 from stamphunt.cluster.monitor import MachineMonitor
@@ -190,7 +191,11 @@ class Publisher:
         timings.checker_cpu_seconds = round(self._cpu_usage.checker_seconds, 2)
         timings.target_cpu_seconds = round(self._cpu_usage.target_seconds, 2)
         fraction, seconds_left = self._get_progress(audit, timings.load_seconds)
-        warnings = [*self.monitor.get_warnings(), *describe_unconfirmed_faults(faults)]
+        warnings = [
+            *describe_weak_settings(spec),
+            *self.monitor.get_warnings(),
+            *describe_unconfirmed_faults(faults),
+        ]
         return structs.replace(
             self._template,
             verdict=outcome,
