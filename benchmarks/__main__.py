@@ -54,7 +54,7 @@ def run_whole_case(name, options):
 
 
 def run_journal_cases(options, *cases):
-    arguments = "--repeats", options.repeats, "--directory", ".", "--seconds", 3
+    arguments = "--repeats", options.repeats, "--directory", Path.cwd(), "--seconds", 3
     (results,) = run_benchmark("journal", *arguments, "--cases", *cases)
     return [collect_columns(results[case]) for case in cases]
 
@@ -118,7 +118,7 @@ def measure_failover(options):
 
 
 def measure_judge(options):
-    arguments = "--blocks", 0, "--repeats", options.repeats, "--directory", "."
+    arguments = "--blocks", 0, "--repeats", options.repeats, "--directory", Path.cwd()
     (figures,) = run_benchmark("judge", *arguments)
     limit = f"memory {format_number(max(figures['operations/s: limit, reading the records once']))}"
     for key, rates in figures.items():
@@ -129,7 +129,7 @@ def measure_judge(options):
 
 
 def measure_history_files(_):
-    (figures,) = run_benchmark("history", "files", "--directory", ".")
+    (figures,) = run_benchmark("history", "files", "--directory", Path.cwd())
     peer = f"msgspec, parsing only {format_values(figures[_rate_key('peer_msgspec_parse_only')])}"
     limit = f"read {format_number(max(figures[_rate_key('limit_read_only')]))}"
     yield Row("check FILE, operations/s", figures[_rate_key("check")], (">=", 650_000), peer, limit)
@@ -142,7 +142,7 @@ def _rate_key(name):
 
 
 def measure_growth(options):
-    arguments = "growth", "--million-writes", options.million_writes, "--directory", "."
+    arguments = "growth", "--million-writes", options.million_writes, "--directory", Path.cwd()
     steps = run_benchmark("history", *arguments)[1:]
     for step in steps[0], steps[-1]:
         stage = f"after {step['block_writes']:,} writes"
@@ -160,7 +160,7 @@ def measure_client_memory(options):
 
 
 def measure_audit(options):
-    (figures,) = run_benchmark("scanner", "--repeats", options.repeats, "--directory", ".")
+    (figures,) = run_benchmark("scanner", "--repeats", options.repeats, "--directory", Path.cwd())
     for mode in "memory", "direct I/O":
         ours = figures[f"{mode}: scanner, GB per CPU-second"]
         fio = figures[f"{mode}: fio verify=crc32c, GB per CPU-second"]
