@@ -10,12 +10,12 @@ KIB, MIB = 1 << 10, 1 << 20
 BUG_PROBABILITIES = {
     "lost_heal": 0.005,
     "reverse_heal": 0.005,
-    "torn_write": 0.0002,
-    "misdirected_write": 0.0002,
-    "bit_rot": 0.0002,
+    "torn_write": 0.00025,
+    "misdirected_write": 0.00025,
+    "bit_rot": 0.00025,
     "stale_replica": 0.0009,
-    "early_ack": 0.0015,
-    "refused_write_applied": 0.02,
+    "early_ack": 0.001,
+    "refused_write_applied": 0.012,
     "late_write": 0.0012,
 }
 
