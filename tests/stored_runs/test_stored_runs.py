@@ -23,6 +23,6 @@ def test_stored_run_opens_whole(name, tmp_path):
     explanation = run_command("explain", directory, "f0", 313, "--json")
     assert json.loads(explanation.stdout)["operations"]
     events = list(map(json.loads, run_command("export", directory).stdout.splitlines()))
-    assert sum((event["type"], event["f"]) == ("ok", "read") for event in events) == 301
+    assert sum((event["type"], event["f"]) == ("invoke", "read") for event in events) == 301
     write_reports(directory)
     assert stored[0]["file"] in (directory / "report.html").read_text()
