@@ -1,0 +1,72 @@
+# Raising the share of injections that a run reports
+
+All figures are from `python -m benchmarks.campaign bugs`, on a shared 32-core machine whose load
+average varied from 25 to over 300. Samples are small, so differences under 10 points prove little.
+
+## Problem
+
+With aimed reads and steering, 160 of 173 injections were reported, but only 10 of 14 `torn_write`
+(62% of 158 in a larger sample), 19 of 23 `lost_heal` and 15 of 17 `early_ack`. Every miss had been
+overwritten. Clients read only the primary, so damage to a follower is visible only to the audit, and
+the audit must wait for a heal window.
+
+## Choice: spot checks that only steer
+
+A relay compares the replicas right after a write, and quarantines a block whose replicas differ. The
+audit reports it later by its unchanged rules, so the new code cannot cause a false finding.
+
+Not built:
+
+- Report invalid bytes at once. The contract lets a replica differ for a heal window.
+- Compare the replicas before each overwrite. That puts three servers' latency into the write path.
+- Read past the page cache. A direct read writes dirty pages back, which would hide a missing fsync.
+
+## Each mechanism alone
+
+One run per cell, at 5 to 10 times the campaign's probability, with an emulated power loss.
+
+| Bug | None | Aimed reads | Steering | Spot checks |
+|---|---|---|---|---|
+| `lost_heal` | 64% (61/95) | 71% (73/102) | 83% (45/54) | 69% (67/97) |
+| `torn_write` | 57% (64/112) | 65% (69/105) | 40% (44/108) | 80% (88/110) |
+| `early_ack` | 73% (17/23) | 74% (29/39) | 77% (7/9) | 74% (20/27) |
+
+Steering alone made `torn_write` worse in this one run. It may be that the writes that it moves
+overwrite the other blocks more often; that was not investigated.
+
+Spot checks on top of the other two:
+
+| Case | Without | With |
+|---|---|---|
+| `torn_write`, kills only | 59% (68/114) | 97% (112/115) |
+| `torn_write`, emulated power loss, first version | 62% (99/158) | 73% (119/161) |
+| `early_ack`, with a read aimed at a write that no replica has | 83% (45/54) | 93% (94/101) |
+| Checker CPU seconds per run, kills only | 39 | 52 |
+
+That cost is high, because at 1,000 block writes/s every write is checked. It is bounded by
+`spot_checks_per_second`. Checking only the frequent ranks should halve it, and was not tried.
+
+## What went wrong
+
+- **Replica files can trail the acknowledgement.** With an emulated power loss they do so by 0.25 s. The
+  first version learned that delay only from a second read 5 ms later, so it stayed near 8 ms, and a
+  bug-free run had 157 quarantines. It now also learns from a quarantine that ends with the write on all
+  replicas: 46. Concurrent checks then compounded their increases, and the delay swung between 0.18 s
+  and 1.5 s. An increase now starts from the delay that the early check had used.
+- **A returning server differs legally.** That caused 84 quarantines in a bug-free run without the delay.
+  Ignoring valid content on a server within its heal window brought it to 0.
+- **Every relay dialled every scanner**, 80,000 connections at full scale. Forwarding straight to an
+  owner would need 40,000. Two hops by the digits of the ring distance need at most 30 per relay. With
+  18 servers and 4 hosts, 50 of 51 torn writes were reported.
+
+## Runs that failed
+
+- At a load average of 800, 4 of 4 runs had 50 to 134 findings on blocks without an injection, on
+  servers that had no fault and stayed in sync. With an emulated power loss, the store moved writes to
+  its replica files only in a sync, one file after the other, so a slow disk could leave them stale
+  beyond the heal window. Write-back no longer waits for a sync (`tests/filestore/test_storage.py`).
+  The cause was inferred from the code and the logs; the overload was not reproduced.
+- At a load average of 840, while other jobs filled the disk, clean seeds 11 to 13 reported stale
+  replicas, and others ran out of space. The logs of seeds 11 and 13 show the store rejoining its
+  replicas more than 6 s after the last fault, so those findings were true. Nothing was changed, and the
+  same seeds passed later on tmpfs and on the disk.
