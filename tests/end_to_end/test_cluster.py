@@ -25,7 +25,7 @@ pytestmark = [requires_root, requires_etcd]
 FAKETIME_LIBRARY = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 
 
-def start_cluster_run(machines, directory, settings, has_bug):
+def start_on_machines(machines, directory, settings, has_bug):
     run = Run(directory, machines.hub_prefix)
     return start_run(run, settings, has_bug, "--cluster", machines.cluster_file)
 
@@ -34,7 +34,7 @@ def test_any_machine_answers_during_and_after_a_run(tmp_path):
     faults = [*SERVER_FAULTS, create_fault("checker", "partition", [1], "8s")]
     settings = {"duration": "12s", "faults": faults}
     with Machines(tmp_path) as machines:
-        with start_cluster_run(machines, tmp_path, settings, False) as run:
+        with start_on_machines(machines, tmp_path, settings, False) as run:
             run.wait_for_load_seconds(3)
             assert machines.query_json(3, "status")["verdict"] == "pending"
             assert machines.query_json(4, "explain", "f0", "0")["block"] == 0
@@ -51,7 +51,7 @@ def test_etcd_loses_its_leader_and_then_its_quorum(has_bug, tmp_path):
     settings = {"duration": "20s", "faults": SERVER_FAULTS}
     with (
         Machines(tmp_path) as machines,
-        start_cluster_run(machines, tmp_path, settings, has_bug) as run,
+        start_on_machines(machines, tmp_path, settings, has_bug) as run,
     ):
         run.wait_for_load_seconds(0.8)
         leader = machines.etcd.find_leader()
@@ -68,7 +68,7 @@ def test_machines_die_and_are_launched_again(has_bug, tmp_path):
     settings = {"duration": "20s", "faults": SERVER_FAULTS}
     with (
         Machines(tmp_path) as machines,
-        start_cluster_run(machines, tmp_path, settings, has_bug) as run,
+        start_on_machines(machines, tmp_path, settings, has_bug) as run,
     ):
         for seconds, machine_index in ((2, 4), (8, 1)):
             run.wait_for_load_seconds(seconds)
@@ -96,7 +96,7 @@ def test_wall_clocks_step_by_an_hour(has_bug, tmp_path):
 
     step_clocks([0] * 5)
     settings = {"duration": "12s", "faults": SERVER_FAULTS}
-    with machines, start_cluster_run(machines, tmp_path, settings, has_bug) as run:
+    with machines, start_on_machines(machines, tmp_path, settings, has_bug) as run:
         run.wait_for_load_seconds(2)
         step_clocks([3600, -3600, 0, 3600, -3600])
         environment = find_process(machines.launcher.pid, "journal-0").environ()

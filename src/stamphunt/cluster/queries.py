@@ -30,7 +30,7 @@ _TIMEOUT_SECONDS = 60.0
 
 
 def read_cluster_status(cluster_file: Path) -> Verdict:
-    run, is_running = _locate_cluster_run(cluster_file)
+    run, is_running = _locate_announced_run(cluster_file)
 
     async def read_entry(context: NodeContext) -> Verdict:
         entry = await retry_until_available(lambda: context.metadata.get(protocol.STATUS_KEY))
@@ -61,7 +61,7 @@ def record_fault(location: Path, begin: bool, server: str) -> FaultEvent:
     return query_run(run, call_coordinator)
 
 
-def _locate_cluster_run(cluster_file: Path) -> tuple[MachineRun, bool]:
+def _locate_announced_run(cluster_file: Path) -> tuple[MachineRun, bool]:
     cluster = load_cluster(cluster_file)
     credentials = cluster.load_credentials()
     current = read_current_run(cluster)
@@ -74,12 +74,12 @@ def _locate_cluster_run(cluster_file: Path) -> tuple[MachineRun, bool]:
 
 def locate_live_run(location: Path) -> MachineRun | None:
     if location.is_file():
-        return _locate_cluster_run(location)[0]
+        return _locate_announced_run(location)[0]
     pid = get_running_pid(location)
     if pid is None:
         return None
     if (location / CLUSTER_LINK).is_symlink():
-        return _locate_cluster_run((location / CLUSTER_LINK).readlink())[0]
+        return _locate_announced_run((location / CLUSTER_LINK).readlink())[0]
     try:
         credentials = Credentials((location / TOKEN_FILE).read_bytes())
     except OSError as error:
