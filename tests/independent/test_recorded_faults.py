@@ -25,6 +25,8 @@ SCHEDULES = {
         make_fault(2, "power_loss", "checker", ALL_CHECKERS),
         make_fault(2, "power_loss", "client", [0, 1]),
         make_fault(2, "power_loss", "server", [0, 2]),
+        # Nothing is written during the faults above, and a pass needs a server fault under writes.
+        make_fault(5, "kill", "server", [4], 2.5),
         make_fault(6, "power_loss", "checker", ALL_CHECKERS),
     ],
     "clients_and_coordinator": [

@@ -109,6 +109,9 @@ class ScriptedJournal:
                     self.begun_blocks.update((operation, address + i) for i in range(count))
             future.set_result(0)
 
+    def count_stalled_records(self):
+        return sum(len(items) for shard, items, _ in self.pending if shard in self.stalled_shards)
+
     def get_log(self, shard):
         return np.concatenate([np.zeros(0, RECORD_DTYPE), *self.logs[shard]])
 

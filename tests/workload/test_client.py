@@ -74,7 +74,7 @@ async def test_restarted_relays_lose_no_record(tmp_path):
         for attempt in range(6):
             await rig.wait_for_calls(50)
             rig.journal.stalled_shards = {attempt % 3}
-            await rig.wait_until(lambda: len(rig.journal.pending) > 4)
+            await rig.wait_until(lambda: rig.journal.count_stalled_records() > 4)
             for name in ("relay-0", "relay-1"):
                 await rig.stop_process(name)
             rig.journal.pending.clear()  # the other shards have committed their part
