@@ -29,6 +29,8 @@ rows keep that match. Planes are 2.8 times faster, and just meet the goal of 16 
 
 ## The commit thread
 
+This choice was later reversed for fast disks: see [speed-journal.md](speed-journal.md).
+
 Peak load, three alternating runs each:
 
 | Variant | Million records/s | Thousand records per CPU-second | Paced p50, ms |

@@ -1,0 +1,48 @@
+# Batch delay, overload, and the remaining limits
+
+Figures are from an idle 32-core virtual machine unless stated.
+
+## `checker.batch_delay`
+
+`whole_run rated`, 3 s; three runs at 0, and one at each other value:
+
+| Delay | Checker CPU seconds | Blind interval p50 / p99, ms | Checked write fraction |
+|---|---|---|---|
+| 0 | 13.9 to 14.2 | 2.7 to 2.8 / 5.1 to 5.8 | 0.828 to 0.829 |
+| 2 ms | 12.5 | 4.1 / 7.2 | 0.818 |
+| 20 ms | 8.1 | 21 / 25 | 0.766 |
+
+In `benchmarks.campaign bugs`, 15 runs per value, a delay of 0 reported 135 of 156 injections, and 20 ms
+137 of 156, with no false finding. That comparison is weak: 14 runs at once overloaded the machine, so
+that the median blind interval was 85 ms even without a delay, and 131 ms with it. The default stays 0:
+2 ms saves only a tenth of the CPU time, and CPU time does not limit a run at this rate.
+
+## Abandoned reads in `nightly`
+
+One run on a shared machine had abandoned 22% of its reads. On the idle machine, 75 s of `nightly`
+passed with none of 150,302 abandoned. At the same time on the shared machine, with files of 16 MiB, it
+abandoned 89% and ended `inconclusive` without a finding. There the journal's median wait was 1 s too,
+and the checker and the store together got only 162 CPU seconds. So both waited for the machine, and
+reads then exceed the 1 s `operation_timeout`. It is no bottleneck of the product at 2,000 block writes/s.
+
+## Judge with 30,000 open operations
+
+It makes 2.2 to 2.3 million operations/s, with or without unknown writes, against 3.2 to 4.0 million with
+256 open. One block with 5,000 open makes 4.4 million, so the likely limit is cache misses on the open
+operations and their blocks, not the rule; this was not profiled. Prefetching is in place, and nothing
+more was tried: at the checker's peak each of three judges gets 450,000 operations/s.
+
+## Block queries
+
+The p99 is 4.7 to 6.4 ms from 7 to 65 million writes, with a p50 of 0.6 to 0.8 ms, round trip included.
+The lookup itself takes 0.12 ms at its p99 ([judge.md](../docs/judge.md)), so the rest is the wait for an
+event loop that also applies batches of records. It does not grow with the history. Nothing was tried.
+
+The node's private memory was 496, 547, 553, 558, 615, 591, 603, 611 and 615 MiB at steps of 7.2 million
+writes. The run was stopped by a timeout before the last step. With checkpoints every 2 s, the journal's
+directory held 11.0 to 16.2 bytes per record and copy.
+
+## Commands
+
+No input shape is pathological. Every command pays about 0.9 s to start, and `check FILE` then handles
+0.9 to 1.2 million operations/s on every large input.
