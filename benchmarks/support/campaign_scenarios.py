@@ -1,5 +1,6 @@
 """The scenarios of the detection campaigns. Each one is a function of its seed."""
 
+import math
 import random
 
 from benchmarks.support.scenarios import merge_settings
@@ -83,14 +84,14 @@ def create_clean_scenario(seed):
     longest_request = generator.choice([1, 4, 8, 16] if block_size < 64 * KIB else [1, 2])
     rate = min(generator.choice([300, 600, 1200]), 300 * longest_request, 24 * MIB // block_size)
     file_blocks = generator.choice([64, 512, 2048])
-    return {
+    settings = {
         "seed": seed,
         "duration": 22,
         "block_size": block_size,
         "disk_faults": "emulated",
         "target": {
             "server_count": generator.choice([3, 4, 6, 9]),
-            "chunk_size": generator.choice(["16KiB", "256KiB", "1MiB"]),
+            "chunk_size": generator.choice([16 * KIB, 256 * KIB, MIB]),
         },
         "checker": {
             "shard_count": generator.choice([1, 3, 5]),
@@ -115,6 +116,12 @@ def create_clean_scenario(seed):
         },
         "faults": _draw_faults(generator),
     }
+    # Every replica group gets a chunk, so that no fault can hit a server that stores nothing.
+    target, workload = settings["target"], settings["workload"]
+    file_chunks = math.ceil(workload["file_size"] / max(target["chunk_size"], block_size))
+    needed_count = math.ceil(target["server_count"] / file_chunks)
+    workload["file_count"] = max(workload["file_count"], needed_count)
+    return settings
 
 
 def _draw_faults(generator):
