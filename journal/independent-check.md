@@ -109,3 +109,31 @@ Each was tried once or twice, outside the suite.
 At the time the manual lacked the probe file's index (`file_count`), the fields of `Placement` and `Contract`,
 `Layout`, and that a client's session ID is its writer. They came from introspection and trial. The
 payload function is not documented, so the oracle compares payloads by checksum.
+
+## Repetition after the last fixes
+
+Another model, which wrote neither the code nor the tests, repeated the check in a fresh clone of
+commit b26c992, as root, on 8 cores of a shared machine. Seeds 7001 to 7008 ran at 942cf65, which has
+the same `src/` and `tests/`. No run failed, and none was repeated.
+
+| Check | Result |
+|---|---|
+| `pytest tests/independent -n 4` | 25 passed, none skipped |
+| Campaign, seeds 7001 to 7024 | 24 of 24 met every check, with 357 fault events and 426,081 block operations |
+| Of those | 12 on the reference store (3 with real file systems), 6 on the correct directory store, 6 with injected defects |
+| `make run`; the default run after `pip install` from a git URL | `pass`; 78 s with installation and compilation, and 45 s with compilation, on 4 cores |
+| `--bug lost_heal`, then `explain`, `status`, `check`, `export`, `decode` and `verify` | `fail` with 70 findings; each command worked as documented |
+| The five steps of the GlusterFS tutorial | Each had its expected verdict |
+
+Nothing in `docs/promises.md` was seen broken. The list under "Not checked" still applies, apart
+from the GlusterFS tutorial, and defect 4's warning was not retested. The example in
+`docs/clusters.md` was refused, because it ran `nightly`, with four history nodes, on three machines.
+It now runs `quick`.
+
+### Review of changed fault tests
+
+| Change | Was the test wrong? | Is the replacement as strict? |
+|---|---|---|
+| ab47ec1: the relay test waits for stalled records, not appends | Yes. With the event loop blocked for 0.4 to 1.6 s, the old condition timed out on correct code in 3 of 3 runs, and the new one passed | Yes. It can stop the relays with fewer stalled appends, but both forms detected four mutations of the client's resend (skip the first, only the first, only the last, reversed) in 12 of 12 runs |
+| ab47ec1: the power-loss schedule also kills a server | Yes. Its server faults began with the clients' power loss, and counted only 13 to 29 block writes at their edges. With none, `inconclusive` is correct. That failure was not reproduced in two runs | Yes. Every fault and assertion remains, and the added kill counted 586 block writes |
+| b26c992: the bug-free campaign gives every replica group a chunk | Yes. Seed 122 stored data on servers 0 to 2, and its faults hit 3, 5, 7 and 8. The old form is `inconclusive` with no finding, and the new one passes | Yes. Only `file_count` changes, upward, in 52 of seeds 1 to 300, and `pass` is still required. The campaign no longer has servers that store nothing |
