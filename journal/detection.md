@@ -70,3 +70,13 @@ That cost is high, because at 1,000 block writes/s every write is checked. It is
   replicas, and others ran out of space. The logs of seeds 11 and 13 show the store rejoining its
   replicas more than 6 s after the last fault, so those findings were true. Nothing was changed, and the
   same seeds passed later on tmpfs and on the disk.
+
+## The full campaign
+
+The first 300 bug-free runs had no finding, and 299 passed. Seed 122 drew one 256 KiB file, which is
+one chunk on three of nine servers. Its four faults hit the other six, so `inconclusive` was the right
+verdict and the scenario was wrong. The generator now adds files until every replica group has a chunk.
+That changed 52 seeds, which were run again and passed. The other 248 results stand.
+
+With 13 seeds per bug, the share of all injections is 93%, and not the 96% of the two-seed sample.
+`bit_rot` fell from 100% to 89%; its misses have not been examined one by one.

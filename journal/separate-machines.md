@@ -46,4 +46,11 @@ index is in address order, and a replica set's blocks are spread over all of it.
 sets filtered the whole index: twice for the replicas, and twice for the read-back.
 
 Once writes have ended, each judge now groups its addresses by placement index, once, in a temporary
-file. `scale-expected-trees.md` compares that with a faster filter.
+file. `scale-expected-trees.md` compares that with a faster filter. With both, the final audit after 18.5 million
+block writes took 32 s.
+
+## Left as found
+
+- After a history node was destroyed, one judge followed two shards, and the lag p99 of the run was 4.4 s.
+  The cause has not been profiled. The audit's queries run on the same event loop.
+- The first seconds of the load have journal waits of 2 s. Connection set-up is the likely cause.

@@ -13,7 +13,7 @@ each hand-over stops the event loop for two thread wake-ups, which are slow in a
 
 ## Variants
 
-Tag `journal-commit-variants` selects them by environment variable. One run each, on an idle 32-core
+Commit 2fb6ed6 selects them by environment variable. One run each, on an idle 32-core
 machine: 4 s of `whole_run peak` and `rated`, and 1.5 s of the journal benchmark on five cores. The
 first row is a low sample: longer runs of that design gave 339,000 to 386,000.
 
@@ -49,7 +49,7 @@ Together, in 10 s runs: 1.84 times the baseline ([baseline.md](baseline.md)).
 
 ## All copies, or two of three, on an idle machine
 
-The leader's part of tag `journal-two-of-three`, applied to the current code. Three alternating runs.
+The leader's part of commit c5014a1, applied to the current code. Three alternating runs.
 
 | Confirmation | Million records/s | Its p99, ms | Rated wait p50, ms | Rated wait p99, ms |
 |---|---|---|---|---|
