@@ -8,6 +8,7 @@ Integers are little-endian, checksums are XXH3-64. The header's checksum covers 
 the rest of the header and the table, so a file under the wrong name or from another run is invalid.
 """
 
+import os
 import struct
 from collections.abc import Callable
 from itertools import accumulate
@@ -35,7 +36,12 @@ def encode_chunk(label: str, data: bytes, boundary: int = 0) -> bytes:
     """`boundary` is stored for the caller: the offset of the last known end of an append."""
     rows = np.frombuffer(data, np.uint8).reshape(-1, RECORD_SIZE)
     compressor = zstandard.ZstdCompressor(level=1)
-    blocks = [
+    if os.environ.get("ENCODE") and len(rows) and len(rows) % BLOCK_RECORDS == 0:
+        planes = rows.reshape(-1, BLOCK_RECORDS, RECORD_SIZE).transpose(0, 2, 1).copy()
+        frames = compressor.multi_compress_to_buffer([block.data for block in planes])
+        blocks = [frames[index].tobytes() for index in range(len(frames))]
+    else:
+      blocks = [
         compressor.compress(np.ascontiguousarray(rows[start : start + BLOCK_RECORDS].T).data)
         for start in range(0, len(rows), BLOCK_RECORDS)
     ]

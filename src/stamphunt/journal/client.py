@@ -1,6 +1,7 @@
 """Appending to and reading from the journal, across leader changes."""
 
 import asyncio
+import os
 from collections import deque
 from contextlib import suppress
 from dataclasses import dataclass
@@ -32,7 +33,7 @@ __all__ = ["HistoryLostError", "JournalClient", "LogChunk"]
 MAX_APPEND_BYTES = MAX_FRAME_BYTES - 4096
 DEFAULT_MAX_RECORDS = 1 << 16
 
-_MAX_REQUESTS_IN_FLIGHT = 4
+_MAX_REQUESTS_IN_FLIGHT = int(os.environ.get("REQUESTS", 4))
 _COALESCED_BYTES = 256 << 10
 # A leader that is silent for this long keeps its requests, but the client looks for a successor.
 _STALL_SECONDS = 0.2

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 from bisect import bisect_right
 from collections import deque
 from dataclasses import dataclass
@@ -16,7 +17,7 @@ from stamphunt.transport.method import RemoteError
 
 logger = logging.getLogger(__name__)
 
-_MAX_BATCHES_IN_FLIGHT = 2
+_MAX_BATCHES_IN_FLIGHT = int(os.environ.get("BATCHES", 2))
 _BATCH_BYTES = 2 << 20
 _COMMIT_TIME_RESOLUTION_SECONDS = 0.005
 _MAX_COMMIT_TIMES = 1 << 14
@@ -85,7 +86,7 @@ class Leader:
             size = len(appends[0][0])
             while queue and (size := size + len(queue[0][0])) <= _BATCH_BYTES:
                 appends.append(queue.popleft())
-            self._send_batch(_Batch(appends, len(self.segment.members)))
+            self._send_batch(_Batch(appends, 2 if os.environ.get("QUORUM") else len(self.segment.members)))
 
     def _send_batch(self, batch: _Batch) -> None:
         self._batches.append(batch)
@@ -107,7 +108,7 @@ class Leader:
             self.stop(error)
             return
         batch.missing_count -= 1
-        while self._batches and self._batches[0].missing_count == 0:
+        while self._batches and self._batches[0].missing_count <= 0:
             self._commit_batch(self._batches.popleft())
         self._send_queue()
 

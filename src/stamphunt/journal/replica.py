@@ -6,6 +6,7 @@ segments that name its own incarnation, so a restart fences every earlier segmen
 
 import asyncio
 import logging
+import os
 
 from stamphunt.journal.chunk_store import ChunkStore
 from stamphunt.journal.latency import AdaptiveTimeout
@@ -27,6 +28,7 @@ from stamphunt.transport.method import RemoteError
 
 logger = logging.getLogger(__name__)
 
+_COMMIT = os.environ.get("COMMIT", "thread")
 _RETRY_SECONDS = 0.25
 _MIN_FRAME_BYTES = FRAME_OVERHEAD_BYTES + RECORD_SIZE
 
@@ -148,6 +150,9 @@ class Replica:
             while not self._unwritten:
                 self._write_needed.clear()
                 await self._write_needed.wait()
+            if _COMMIT == "inline":
+                await asyncio.sleep(0)
+                await asyncio.sleep(0)
             self._busy_since = loop.time()
             if self._settings.extent_bytes - used_bytes < _MIN_FRAME_BYTES:
                 extent, used_bytes = await self._take_extent(), 0
@@ -208,7 +213,13 @@ class Replica:
             if tail.written < tail.end:
                 self._unwritten[tail] = None
         encoded_frames = self._log.encode_frames(list(frames.values()))
-        await self._volume.run_commit(self._log.commit_frames, extent, used_bytes, encoded_frames)
+        arguments = extent, used_bytes, encoded_frames
+        if _COMMIT == "inline":
+            self._log.commit_frames(*arguments)
+        elif _COMMIT in ("aio", "direct"):
+            await self._log.commit_frames_with_aio(*arguments, _COMMIT == "direct")
+        else:
+            await self._volume.run_commit(self._log.commit_frames, *arguments)
         self.commit_count += 1
         for tail, frame in frames.items():
             tail.acknowledge_frame(frame)

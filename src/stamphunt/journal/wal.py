@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from xxhash import xxh3_64_intdigest
 
+from stamphunt.journal.aio import AioFile
 from stamphunt.journal.protocol import SegmentId
 from stamphunt.journal.settings import Settings
 from stamphunt.journal.volume import Volume
@@ -80,6 +81,12 @@ class WriteAheadLog:
     def commit_frames(self, extent: int, used_bytes: int, encoded_frames: bytes) -> None:
         self._file.write(LINEAGE_BYTES + extent * self._extent_bytes + used_bytes, encoded_frames)
         self._file.sync()
+
+    def commit_frames_with_aio(self, extent, used_bytes, encoded_frames, is_direct):
+        if not hasattr(self, "_aio"):
+            self._aio = AioFile(self._file.descriptor, is_direct, self._extent_bytes)
+        offset = LINEAGE_BYTES + extent * self._extent_bytes + used_bytes
+        return self._aio.commit(offset, encoded_frames)
 
     def _allocate_file(self, size: int) -> None:
         old_size = self._file.get_size()

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import os
 import random
 import time
 
@@ -31,7 +32,7 @@ from stamphunt.workload.requests import ANY_ADDRESS, READ
 
 _BATCH_BYTES = MIB
 # Budgets of all clients together. Open requests widen the intervals that the judge sees.
-_TOTAL_WINDOW_REQUESTS = 16_384
+_TOTAL_WINDOW_REQUESTS = int(os.environ.get("WINDOW", 16_384))
 _TOTAL_BUFFER_BYTES = 1024 * MIB
 _BEHIND_SCHEDULE_SECONDS = 0.1
 _TIMER_RESOLUTION_SECONDS = 0.001
