@@ -1,4 +1,4 @@
-"""The writer of one open segment. A record is committed when every member has it on disk."""
+"""The writer of one open segment. A record is committed when two members have it on disk."""
 
 import asyncio
 import logging
@@ -11,6 +11,7 @@ from stamphunt.journal.catalog import Segment
 from stamphunt.journal.peers import Peers
 from stamphunt.journal.protocol import REPLICATE, ReplicateRequest
 from stamphunt.journal.replica import Replica
+from stamphunt.journal.settings import MINIMUM_COPY_COUNT
 from stamphunt.model.records import RECORD_SIZE
 from stamphunt.transport.method import RemoteError
 
@@ -85,7 +86,7 @@ class Leader:
             size = len(appends[0][0])
             while queue and (size := size + len(queue[0][0])) <= _BATCH_BYTES:
                 appends.append(queue.popleft())
-            self._send_batch(_Batch(appends, len(self.segment.members)))
+            self._send_batch(_Batch(appends, MINIMUM_COPY_COUNT))
 
     def _send_batch(self, batch: _Batch) -> None:
         self._batches.append(batch)
@@ -107,7 +108,7 @@ class Leader:
             self.stop(error)
             return
         batch.missing_count -= 1
-        while self._batches and self._batches[0].missing_count == 0:
+        while self._batches and self._batches[0].missing_count <= 0:
             self._commit_batch(self._batches.popleft())
         self._send_queue()
 

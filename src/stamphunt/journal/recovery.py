@@ -26,23 +26,22 @@ class Seal(NamedTuple):
 
 
 def decide_seal(
-    responses: list[FenceResponse], silent_seconds: float | None, settings: Settings
+    responses: list[FenceResponse], silent_seconds: float | None, settings: Settings, count: int
 ) -> Seal | None:
     """Return None to wait for more members.
 
     `silent_seconds` is None if every member has responded, else the shortest silence of the others.
-    A committed record was durable on every member, so one member that has forgotten nothing proves
+    A committed record was durable on two of `count` members, so `count - 1` that forgot nothing prove
     where the committed records end. Only a process that has never stopped knows this of itself:
     a restarted one may run on an old copy of its disk.
     """
-    if lengths := [response.length for response in responses if response.is_continuous]:
-        return Seal(min(lengths), is_complete=True)
+    lengths = [response.length for response in responses if response.is_continuous]
+    if len(lengths) > count - MINIMUM_COPY_COUNT:
+        return Seal(max(lengths), is_complete=True)
     length = max((response.length for response in responses), default=0)
     intact_count = sum(response.is_intact for response in responses)
     if silent_seconds is None:
-        return Seal(length, is_complete=intact_count > 0)
-    if intact_count >= MINIMUM_COPY_COUNT and silent_seconds >= settings.witness_seconds:
-        return Seal(length, is_complete=True)
+        return Seal(length, is_complete=intact_count > count - MINIMUM_COPY_COUNT)
     if silent_seconds >= settings.loss_seconds:
         return Seal(length, is_complete=False)
     return None
@@ -68,7 +67,8 @@ class Recovery:
             for member in segment.members
             if member.node not in responses
         ]
-        seal = decide_seal(list(responses.values()), min(silences, default=None), self._settings)
+        silence, count = min(silences, default=None), len(segment.members)
+        seal = decide_seal(list(responses.values()), silence, self._settings, count)
         if seal is None:
             return None
         committed = max([committed, *(reply.committed_offset for reply in responses.values())])
