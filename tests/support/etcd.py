@@ -1,17 +1,14 @@
 """A real three-member etcd for tests."""
 
-import secrets
 import shutil
 import signal
 import subprocess
 
 import pytest
 
+from tests.support.nodes import create_loopback_address
+
 requires_etcd = pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not installed")
-
-
-def create_loopback_address():
-    return "127." + ".".join(str(1 + secrets.randbelow(254)) for _ in range(3))
 
 
 class EtcdCluster:

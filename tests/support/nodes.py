@@ -19,11 +19,15 @@ CREDENTIALS = Credentials(b"test token")
 METADATA_OWNER = "metadata-0"
 
 
+def create_loopback_address():
+    return "127." + ".".join(str(1 + secrets.randbelow(254)) for _ in range(3))
+
+
 def create_spec(process_names, scenario=None, contract=None, server_count=0):
     """Describe a run whose processes listen on a random loopback address."""
     scenario = scenario or Scenario()
     workload = scenario.workload
-    host = "127." + ".".join(str(1 + secrets.randbelow(254)) for _ in range(3))
+    host = create_loopback_address()
     file_blocks = workload.file_size // scenario.block_size
     return RunSpec(
         scenario=scenario,

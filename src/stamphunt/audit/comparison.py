@@ -16,7 +16,7 @@ from msgspec.structs import astuple
 
 from stamphunt.audit import protocol
 from stamphunt.audit.descent import find_differing_leaves
-from stamphunt.audit.judges import Judges, TrafficCounter, gather_results
+from stamphunt.audit.judges import Judges, TrafficCounter
 from stamphunt.audit.observation import Generation, Observation, select_wrong
 from stamphunt.audit.protocol import (
     Contents,
@@ -34,6 +34,7 @@ from stamphunt.audit.sources import Source, SourceGroup, create_handle
 from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.timeline import FaultView
 from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.tasks import gather_results
 from stamphunt.transport.method import Method
 
 _JUDGE_SLOTS = 8  # concurrent searches and expected trees; bounds the judges' memory and delay

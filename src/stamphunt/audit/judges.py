@@ -1,8 +1,6 @@
 """The auditor's view of the history: generations, written blocks and legal contents."""
 
 import asyncio
-from collections.abc import Awaitable, Iterable
-from typing import TypeVar
 
 import numpy as np
 
@@ -16,24 +14,13 @@ from stamphunt.history.judge_types import concatenate_states
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.layout import Layout
 from stamphunt.model.timeline import FaultView
+from stamphunt.runtime.tasks import gather_results
 from stamphunt.transport.codec import ENCODER
 from stamphunt.transport.method import Method, Request, Response
-
-Result = TypeVar("Result")
 
 _TIMEOUT_SECONDS = 5.0  # per attempt; then another judge takes over
 _STATES_PER_REQUEST = 1 << 16
 _FRAME_HEADER_BYTES = 16
-
-
-async def gather_results(awaitables: Iterable[Awaitable[Result]]) -> list[Result]:
-    """Like asyncio.gather, but the first exception cancels the rest."""
-    futures = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
-    try:
-        return await asyncio.gather(*futures)
-    finally:
-        for future in futures:
-            future.cancel()
 
 
 class TrafficCounter:

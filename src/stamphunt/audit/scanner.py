@@ -23,6 +23,7 @@ from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT, Layout
 from stamphunt.runtime.context import NodeContext
 from stamphunt.stamp.kernels import identify_range
 from stamphunt.targets.protocol import (
+    PAGE_SIZE,
     IdentifiedReplicaFile,
     ReplicaFile,
     ReplicaReader,
@@ -34,7 +35,6 @@ from stamphunt.transport.method import RemoteError
 # A scan ends early at this many entries, which only data in never-written ranges can cause.
 MAX_ENTRIES = 1 << 20
 
-_PAGE_SIZE = 4096
 _HUGE_PAGE_SIZE = 2 << 20  # direct I/O pins one much faster than 512 small pages
 _BUFFER_SIZE = 4 * _HUGE_PAGE_SIZE  # see journal/scanner.md
 _READS_PER_CHUNK = 64
@@ -99,8 +99,8 @@ def _read_excess(layout: Layout, file: ReplicaFile) -> Excess | None:
         if data := file.find_data(layout.file_size):
             excess.block = min(data[0] // layout.block_size, BLOCK_MASK)
         offset = excess.block * layout.block_size
-        start = offset % _PAGE_SIZE
-        buffer = allocate_buffer(max(layout.block_size, _PAGE_SIZE))
+        start = offset % PAGE_SIZE
+        buffer = allocate_buffer(max(layout.block_size, PAGE_SIZE))
         buffer[file.read_into(offset - start, buffer) :] = 0
         excess.data = buffer[start : start + layout.block_size].tobytes()
     return excess
@@ -119,7 +119,7 @@ class _ReplicaScan:
         self._scan = scan
         self._layout = scan.layout
         self._reader = reader
-        self._page_blocks = max(1, _PAGE_SIZE // scan.layout.block_size)
+        self._page_blocks = max(1, PAGE_SIZE // scan.layout.block_size)
         self._chunks = self._plan_chunks()
         self._lock = threading.Lock()
 

@@ -6,11 +6,12 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from stamphunt.audit import protocol
-from stamphunt.audit.judges import TrafficCounter, gather_results
+from stamphunt.audit.judges import TrafficCounter
 from stamphunt.audit.protocol import Contents, ContentsRequest, Handle, ScanRequest, ScanStatus
 from stamphunt.audit.scope import Extents, Scope, Units
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.run import RunSpec
+from stamphunt.runtime.tasks import gather_results
 from stamphunt.transport.method import Method, Request, Response, RpcError
 from stamphunt.transport.network import Network
 

@@ -79,9 +79,6 @@ class Supervisor:
     def get_all_process_names(self, role: Role, index: int) -> list[str]:
         return [item.name for item in self._nodes.get((role, index), [])]
 
-    def get_pids(self, names: Iterable[str]) -> list[int]:
-        return [pid for name in names if (pid := self._children[name].pid)]
-
     async def start(self, names: Iterable[str]) -> None:
         children = [self._children[name] for name in names]
         for child in children:

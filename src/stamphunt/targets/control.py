@@ -20,6 +20,7 @@ from stamphunt.targets import control_protocol as protocol
 from stamphunt.targets.control_protocol import Probe, Reply, call_any
 from stamphunt.targets.preflight import run_preflight
 from stamphunt.targets.protocol import (
+    PAGE_SIZE,
     BlockStatus,
     IoBatch,
     ReplicaUnavailableError,
@@ -35,7 +36,6 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-_PAGE_SIZE = 4096
 _CREATE_TIMEOUT_SECONDS = 600.0
 _CALL_TIMEOUT_SECONDS = 10.0
 
@@ -179,8 +179,8 @@ def _read_replica(context: NodeContext, target: Target, address: int) -> int:
     layout = context.spec.layout
     file_index, block = split_address(address)
     path = layout.get_path(file_index)
-    start = block * layout.block_size % _PAGE_SIZE
-    buffer = allocate_buffer(max(layout.block_size, _PAGE_SIZE))
+    start = block * layout.block_size % PAGE_SIZE
+    buffer = allocate_buffer(max(layout.block_size, PAGE_SIZE))
     try:
         with contextlib.closing(target.open_replica(context.index).open_file(path)) as file:
             count = file.read_into(block * layout.block_size - start, buffer)

@@ -5,9 +5,7 @@ import os
 from pathlib import Path
 
 from stamphunt.model.arrays import ByteArray
-from stamphunt.targets.protocol import ReplicaUnavailableError
-
-_PAGE_SIZE = 4096
+from stamphunt.targets.protocol import PAGE_SIZE, ReplicaUnavailableError
 
 
 class DirectoryReplicaFile:
@@ -45,7 +43,7 @@ class DirectoryReplicaFile:
             count = os.preadv(self._descriptor, [buffer[total:].data], offset + total)
             if count == 0:
                 break
-            if self._is_direct and count % _PAGE_SIZE:
+            if self._is_direct and count % PAGE_SIZE:
                 if offset + total + count >= self.get_size():
                     return total + count
                 # Before the end of the file this is a failing sector, and no truncation.

@@ -6,7 +6,6 @@ Each client and each server gets a constant number of requests, and all of them 
 import asyncio
 import itertools
 import secrets
-from collections.abc import Awaitable, Iterable
 from typing import TypeVar
 
 import numpy as np
@@ -16,6 +15,7 @@ from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.layout import make_address, split_address
 from stamphunt.model.placement import Placement
 from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.tasks import gather_results
 from stamphunt.targets import control_protocol as protocol
 from stamphunt.targets.control_protocol import Probe, Reply, call_any
 from stamphunt.targets.registry import load_adapter
@@ -48,18 +48,16 @@ class _Preflight:
 
     async def run_checks(self) -> None:
         clients = range(self._client_count)
-        self._descriptions = await _gather_results(
+        self._descriptions = await gather_results(
             self._call_client(index, protocol.CHECK_CLIENT, index) for index in clients
         )
         # Clients form a ring, and each reads what the next one writes, in a block of its own.
         wave_size = self._layout.file_blocks
         for first in clients[::wave_size]:
-            await _gather_results(map(self._check_visibility, clients[first : first + wave_size]))
+            await gather_results(map(self._check_visibility, clients[first : first + wave_size]))
         await self._check_replicas(await self._call_client(0, protocol.GET_PLACEMENT, None))
         hosts = range(self._spec.get_node_count("client"))
-        await _gather_results(
-            self._call_client(host, protocol.CLOSE_PROBES, None) for host in hosts
-        )
+        await gather_results(self._call_client(host, protocol.CLOSE_PROBES, None) for host in hosts)
 
     async def _check_visibility(self, reader: int) -> None:
         writer = (reader + 1) % self._client_count
@@ -102,7 +100,7 @@ class _Preflight:
                 is_probe = file_index == file_count
                 expected = await self._write_probe(0, address) if is_probe else ZEROS
                 checks.update(dict.fromkeys(servers, (address, expected)))
-        await _gather_results(self._check_replica(server, *checks[server]) for server in checks)
+        await gather_results(self._check_replica(server, *checks[server]) for server in checks)
 
     async def _check_replica(self, server: int, address: int, expected: int) -> None:
         loop = asyncio.get_running_loop()
@@ -148,13 +146,3 @@ class _Preflight:
     ) -> T:
         timeout = _TIMEOUT_SECONDS
         return await call_any(self._network, [name], method, request, timeout, timeout)
-
-
-async def _gather_results(awaitables: Iterable[Awaitable[T]]) -> list[T]:
-    """Like `asyncio.gather`, but an error cancels the rest."""
-    tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
-    try:
-        return await asyncio.gather(*tasks)
-    finally:
-        for task in tasks:
-            task.cancel()

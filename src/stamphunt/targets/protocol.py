@@ -16,6 +16,8 @@ from stamphunt.model.roles import Role
 from stamphunt.model.scenario import Contract, Scenario
 from stamphunt.runtime.context import NodeContext
 
+PAGE_SIZE = 4096  # the alignment of direct reads
+
 
 class BlockStatus(IntEnum):
     UNKNOWN = 0  # any error: a write may have landed, or may land later; a read has no data

@@ -30,7 +30,6 @@ _REFUSED = RecordKind.WRITE_REFUSED.value
 _UNKNOWN = RecordKind.WRITE_UNKNOWN.value
 _FENCED = RecordKind.WRITE_FENCED.value
 _READ_BEGIN = RecordKind.READ_BEGIN.value
-_READ_RESULT = RecordKind.READ_RESULT.value
 _READ_FAILED = RecordKind.READ_FAILED.value
 _READ_ABANDONED = RecordKind.READ_ABANDONED.value
 _READ_LATE = RecordKind.READ_LATE.value
