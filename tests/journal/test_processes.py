@@ -8,9 +8,10 @@ from contextlib import asynccontextmanager
 
 import numpy as np
 import pytest
+from xxhash import xxh3_128_hexdigest
 
 from stamphunt.journal.archive import Archive, write_archive
-from stamphunt.journal.blobs import BlobStore, BlobUnavailableError
+from stamphunt.journal.blobs import Blob, BlobMismatchError, BlobStore, BlobUnavailableError
 from stamphunt.journal.client import HistoryLostError, JournalClient
 from stamphunt.model.records import RECORD_DTYPE
 from stamphunt.runtime.disk import QUOTA_FILE
@@ -184,7 +185,9 @@ async def test_a_blob_is_restored_to_three_copies_and_removed(tmp_path, size):
     async with JournalCluster(tmp_path) as cluster:
         store = BlobStore(cluster.context)
         cluster.kill_nodes(0)
-        await store.put_file("shard/1", tmp_path / "input")
+        with pytest.raises(BlobMismatchError):
+            await store.put_file(Blob("shard/1", size, "0" * 32), tmp_path / "input")
+        await store.put_file(Blob("shard/1", size, xxh3_128_hexdigest(content)), tmp_path / "input")
         cluster.start_nodes(0)
 
         def list_copies(index):

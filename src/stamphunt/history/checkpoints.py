@@ -17,7 +17,7 @@ from msgspec import Struct, msgpack
 
 from stamphunt.history.file_store import DamagedFileError, FileStore
 from stamphunt.history.protocol import Checkpoint, StoredFile
-from stamphunt.journal.blobs import BlobStore, BlobUnavailableError
+from stamphunt.journal.blobs import Blob, BlobMismatchError, BlobStore, BlobUnavailableError
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.store import ABSENT
 from stamphunt.runtime.context import NodeContext
@@ -149,11 +149,11 @@ class CheckpointReplicator:
 
     async def _upload_file(self, file: StoredFile, blob: str) -> None:
         async with self._slots:
-            if not await asyncio.to_thread(self._store.has_file, file):
-                raise DamagedFileError(
-                    f"local file {file.digest} does not match its checksum", file
-                )
-            await self._blobs.put_file(blob, self._store.get_path(file.digest))
+            path = self._store.get_path(file.digest)
+            try:
+                await self._blobs.put_file(Blob(blob, file.size, file.digest), path)
+            except BlobMismatchError as error:
+                raise DamagedFileError(str(error), file) from error
 
     async def _delete_blob(self, blob: str) -> None:
         async with self._slots:
@@ -168,8 +168,8 @@ class CheckpointReplicator:
             for attempt in range(1, _DOWNLOAD_ATTEMPTS + 1):
                 path = self._store.create_temporary_path()
                 try:
-                    await self._blobs.get_file(blob, path)
-                    await asyncio.to_thread(self._store.add_download, path, file)
+                    copy = await self._blobs.get_file(blob, path)
+                    self._store.add_download(path, file, StoredFile(copy.checksum, copy.size))
                     return
                 except (BlobUnavailableError, DamagedFileError) as error:
                     is_replaced = (await self.get_publication()).version != publication.version

@@ -12,8 +12,8 @@ from pathlib import Path
 import xxhash
 
 from stamphunt.history.protocol import StoredFile
+from stamphunt.journal.blobs import hash_file
 
-_READ_BYTES = 1 << 20
 _DIGEST_PATTERN = re.compile("[0-9a-f]{32}")
 
 
@@ -26,12 +26,7 @@ class DamagedFileError(Exception):
 
 
 def describe_file(path: Path) -> StoredFile:
-    hasher, size = xxhash.xxh3_128(), 0
-    with path.open("rb", buffering=0) as stream:
-        while data := stream.read(_READ_BYTES):
-            hasher.update(data)
-            size += len(data)
-    return StoredFile(hasher.hexdigest(), size)
+    return StoredFile(*hash_file(path))
 
 
 class FileStore:
@@ -61,9 +56,9 @@ class FileStore:
         os.link(source, path)
         return file
 
-    def add_download(self, path: Path, expected: StoredFile) -> None:
-        """Move the temporary file `path` into the store."""
-        if describe_file(path) != expected:
+    def add_download(self, path: Path, expected: StoredFile, actual: StoredFile) -> None:
+        """Move the temporary file `path`, which `actual` describes, into the store."""
+        if actual != expected:
             path.unlink()
             raise DamagedFileError(f"the copy of {expected.digest} does not match its checksum")
         path.replace(self.get_path(expected.digest))

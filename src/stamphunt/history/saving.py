@@ -10,7 +10,7 @@ from msgspec import json
 
 from stamphunt.history import protocol
 from stamphunt.history.client import HistoryClient
-from stamphunt.history.file_store import DamagedFileError, FileStore
+from stamphunt.history.file_store import DamagedFileError, FileStore, describe_file
 from stamphunt.history.protocol import Checkpoint, StoredFile
 from stamphunt.history.saved_shard import SavedShard
 from stamphunt.journal.archive import Archive, write_archive
@@ -79,4 +79,4 @@ async def _copy_file(
                 break
         stream.flush()
         await asyncio.to_thread(os.fsync, stream.fileno())
-    await asyncio.to_thread(store.add_download, path, file)
+    store.add_download(path, file, await asyncio.to_thread(describe_file, path))

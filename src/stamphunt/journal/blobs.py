@@ -14,14 +14,14 @@ from pathlib import Path
 from msgspec import Struct, json
 from xxhash import xxh3_128, xxh3_128_hexdigest
 
-from stamphunt.journal.errors import BlobUnavailableError
+from stamphunt.journal.errors import BlobMismatchError, BlobUnavailableError
 from stamphunt.journal.protocol import GET_STATUS, get_node_name, list_nodes_from
 from stamphunt.journal.settings import COPY_COUNT, MINIMUM_COPY_COUNT
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.method import Method, RpcError
 
-__all__ = ["BlobStore", "BlobUnavailableError"]
+__all__ = ["Blob", "BlobMismatchError", "BlobStore", "BlobUnavailableError", "hash_file"]
 
 logger = logging.getLogger(__name__)
 
@@ -66,16 +66,19 @@ class BlobStore:
         self._metadata = context.metadata
         self._node_count = context.spec.get_node_count("checker")
 
-    async def put_file(self, name: str, path: Path) -> None:
-        """Return once the file is durable on two or more nodes, however long that takes."""
-        blob = await asyncio.to_thread(_describe_file, name, path)
+    async def put_file(self, blob: Blob, path: Path) -> None:
+        """Return once the file is durable on two or more nodes, however long that takes.
+
+        The nodes verify the content. Raises BlobMismatchError if `path` does not match `blob`.
+        """
         value = json.encode(blob)
-        await retry_until_available(lambda: self._metadata.put(KEY_PREFIX + name, value))
+        await retry_until_available(lambda: self._metadata.put(KEY_PREFIX + blob.name, value))
         holders: list[int] = []
         probe_seconds = _PROBE_TIMEOUT_SECONDS
         while True:
             ranking = [node for node in blob.rank_holders(self._node_count) if node not in holders]
-            nodes = await self._select_live_nodes(ranking, probe_seconds)
+            probes = [self._probe_node(node, probe_seconds) for node in ranking]
+            nodes = [node for node, is_live in await asyncio.gather(*probes) if is_live]
             while nodes and len(holders) < MINIMUM_COPY_COUNT:
                 count = COPY_COUNT - len(holders)
                 targets, nodes = nodes[:count], nodes[count:]
@@ -84,23 +87,27 @@ class BlobStore:
                 holders += [node for node, is_stored in results if is_stored]
             if len(holders) >= MINIMUM_COPY_COUNT:
                 return
+            if await asyncio.to_thread(hash_file, path) != (blob.checksum, blob.size):
+                raise BlobMismatchError(f"{path} does not match {blob}")
             await asyncio.sleep(_RETRY_SECONDS)
             probe_seconds = min(2 * probe_seconds, _TIMEOUT_SECONDS)
 
-    async def get_file(self, name: str, path: Path) -> None:
-        """Write the blob to `path`. Raises BlobUnavailableError, and then leaves no file."""
+    async def get_file(self, name: str, path: Path) -> Blob:
+        """Write the verified blob to `path`. Raises BlobUnavailableError, and leaves no file."""
         entry = await retry_until_available(lambda: self._metadata.get(KEY_PREFIX + name))
         if entry is None:
             raise BlobUnavailableError(f"blob {name!r} does not exist")
         blob = json.decode(entry.value, type=Blob)
         ranking = blob.rank_holders(self._node_count)
-        live_nodes = await self._select_live_nodes(ranking, _PROBE_TIMEOUT_SECONDS)
-        for node in dict.fromkeys([*live_nodes, *ranking]):
+        # The nodes are tried in the order of their replies, so a silent one delays nothing.
+        probes = [self._probe_node(node, _PROBE_TIMEOUT_SECONDS) for node in ranking]
+        for probe in asyncio.as_completed(list(map(asyncio.create_task, probes))):
+            node, _ = await probe
             with suppress(RpcError), path.open("wb") as stream:
                 await self.download_blob(
                     node, blob, lambda _, data: asyncio.to_thread(stream.write, data)
                 )
-                return
+                return blob
         path.unlink(missing_ok=True)
         raise BlobUnavailableError(f"no reachable node has an intact copy of blob {name!r}")
 
@@ -121,12 +128,13 @@ class BlobStore:
         if digest.hexdigest() != blob.checksum:
             raise RpcError(f"{get_node_name(node)} has a damaged copy of blob {blob.name!r}")
 
-    async def _select_live_nodes(self, nodes: list[int], timeout: float) -> list[int]:
-        probes = [
-            self._network.call(get_node_name(node), GET_STATUS, None, timeout) for node in nodes
-        ]
-        replies = zip(nodes, await asyncio.gather(*probes, return_exceptions=True), strict=True)
-        return [node for node, reply in replies if not isinstance(reply, BaseException)]
+    async def _probe_node(self, node: int, timeout: float) -> tuple[int, bool]:
+        """Return `node`, and whether it has replied."""
+        try:
+            await self._network.call(get_node_name(node), GET_STATUS, None, timeout)
+        except RpcError:
+            return node, False
+        return node, True
 
     async def _upload_file(self, node: int, blob: Blob, path: Path) -> bool:
         upload_id = secrets.randbits(63)
@@ -149,9 +157,10 @@ def list_piece_offsets(blob: Blob) -> range:
     return range(0, max(blob.size, 1), PIECE_BYTES)
 
 
-def _describe_file(name: str, path: Path) -> Blob:
+def hash_file(path: Path) -> tuple[str, int]:
+    """Return the XXH3-128 and the size of the content."""
     digest = xxh3_128()
-    with path.open("rb") as stream:
+    with path.open("rb", buffering=0) as stream:
         while data := stream.read(PIECE_BYTES):
             digest.update(data)
-        return Blob(name, stream.tell(), digest.hexdigest())
+        return digest.hexdigest(), stream.tell()

@@ -14,3 +14,7 @@ class HistoryLostError(Exception):
 
 class BlobUnavailableError(Exception):
     """The blob does not exist, or no reachable node has an intact copy."""
+
+
+class BlobMismatchError(Exception):
+    """A file does not have the size and checksum of the blob that it is uploaded as."""
