@@ -15,8 +15,8 @@ from tests.support.nodes import create_spec
 LAYOUT = create_spec([]).layout
 
 
-def build_index(directory, records, generator):
-    """Add `records` in random chunks, with lookups, checkpoints and restarts in between."""
+def build_index(directory, records, generator, is_merged=True):
+    """Add `records` in random chunks, with lookups, merges, checkpoints and restarts in between."""
     store = FileStore(directory)
     index = OperationIndex(LAYOUT, store, buffer_entries=100_000)
     position = 0
@@ -25,12 +25,18 @@ def build_index(directory, records, generator):
         index.add_records(position, chunk)
         position += len(chunk)
         index.find_block_pages(0, position, 1, 1)
+        if is_merged:
+            index.advance_merge(directory / "merge")
         if generator.random() < 0.3:
+            index.close()
             index = OperationIndex(LAYOUT, store, index.write_files(), buffer_entries=100_000)
+    while is_merged and index.advance_merge(directory / "merge"):
+        pass
     return index
 
 
-def test_index_finds_every_page_of_a_block_or_stamp(tmp_path):
+@pytest.mark.parametrize("is_merged", [False, True])
+def test_index_finds_every_page_of_a_block_or_stamp(tmp_path, is_merged):
     generator = np.random.default_rng(1)
     records = np.zeros(400_000, RECORD_DTYPE)
     records["address"] = generator.integers(1 << 12, size=len(records)) << 40
@@ -38,8 +44,8 @@ def test_index_finds_every_page_of_a_block_or_stamp(tmp_path):
     records["count"] = 2 ** (12 * generator.random(len(records)) ** 4)
     records["kind"] = generator.integers(RecordKind.WRITE_ACKNOWLEDGED, 11, size=len(records))
     records["operation"] = make_stamp(2, generator.integers(100_000, size=len(records)))
-    index = build_index(tmp_path, records, generator)
-    assert 3 < len(index.files) < 20
+    index = build_index(tmp_path, records, generator, is_merged)
+    assert len(index.files) <= 5 if is_merged else 5 < len(index.files) < 20
     pages = np.arange(len(records)) // PAGE_RECORDS
     expected_count = found_count = 0
     for record in records[::4000]:

@@ -89,8 +89,7 @@ async def test_other_judges_continue_from_the_checkpoint(tmp_path):
         await wait_for_checkpoint(cluster, position)
         cluster.kill_judges(0, 1, 2)
         cluster.start_judges(1, 2)
-        for index in (1, 2):
-            await wait_until(lambda index=index: is_listening(cluster, index))
+        await wait_until(cluster.are_judges_listening)
         history = HistoryClient(cluster.context, cluster.journal)
         await assert_shard_is_complete(cluster, history, 1, new, 1)
         assert get_start_position(cluster, 1) >= position
@@ -105,14 +104,6 @@ async def test_other_judges_continue_from_the_checkpoint(tmp_path):
         for _ in range(12):
             await wait_for_checkpoint(cluster, (await history.take_generation())[0])
         assert len(await cluster.context.metadata.get_prefix(KEY_PREFIX + "judge-0-")) < 25
-
-
-async def is_listening(cluster, index):
-    results = await asyncio.gather(
-        cluster.context.network.call(f"judge-{index}", protocol.PING, None, 5),
-        return_exceptions=True,
-    )
-    return results == [None]
 
 
 async def test_judge_recovers_from_every_state_of_its_disk(tmp_path):
@@ -164,7 +155,6 @@ async def test_judge_recovers_from_every_state_of_its_disk(tmp_path):
 
 async def test_judge_with_a_full_disk_is_replaced(tmp_path):
     async with HistoryCluster(tmp_path) as cluster:
-        await wait_until(lambda: is_listening(cluster, 0))
         await cluster.context.network.call("judge-0", protocol.GET_STATUS, (0, 0), 60)
         (tmp_path / "judge-0" / QUOTA_FILE).touch()
         await wait_until(lambda: "No space left" in cluster.read_judge_log(0))

@@ -1,6 +1,7 @@
 """Journal and judge processes, and histories for them. Running this module starts a judge."""
 
 import asyncio
+import gc
 import logging
 import signal
 import subprocess
@@ -15,6 +16,7 @@ from msgspec import json
 from stamphunt.audit.expected import serve_expected_trees
 from stamphunt.history import warmup
 from stamphunt.history.client import HistoryClient
+from stamphunt.history.protocol import PING
 from stamphunt.history.service import JudgeService
 from stamphunt.journal.client import JournalClient
 from stamphunt.model.content import make_stamp, split_stamp
@@ -29,7 +31,7 @@ from tests.support.journal_cluster import (
     JournalCluster,
     load_cluster_file,
 )
-from tests.support.nodes import create_context, create_spec
+from tests.support.nodes import create_context, create_spec, wait_until
 
 NODE_COUNT = 3
 WINDOW_WRITES = 250
@@ -54,6 +56,8 @@ class HistoryCluster(JournalCluster):
         self.start_judges(*self.indexes)
         self.journal = JournalClient(self.context)
         self.history = HistoryClient(self.context, self.journal)
+        # A client that finds a shard's own judge absent stays with another one.
+        await wait_until(self.are_judges_listening)
         return self
 
     async def __aexit__(self, *_):
@@ -67,6 +71,10 @@ class HistoryCluster(JournalCluster):
         for index in indexes:
             command = [sys.executable, "-m", __name__, str(self.directory), f"judge-{index}"]
             self.judges[index] = subprocess.Popen(command, cwd=REPOSITORY)
+
+    async def are_judges_listening(self):
+        pings = (self.context.network.call(f"judge-{i}", PING, None, 5) for i in self.judges)
+        return not any(await asyncio.gather(*pings, return_exceptions=True))
 
     def kill_judges(self, *indexes):
         processes = [self.judges.pop(index) for index in indexes]
@@ -192,6 +200,7 @@ def generate_load(addresses, first_window):
 async def run_judge(directory, name):
     logging.basicConfig(filename=directory / f"{name}.log", level=logging.INFO)
     warmup.load_kernels()
+    gc.freeze()  # as the fork server of a run does
     context = create_context(load_cluster_file(directory)[0], name, directory)
     service = JudgeService(context)
     serve_expected_trees(context, service)

@@ -17,8 +17,9 @@ from collections.abc import Callable, Iterator
 from stamphunt.history.checkpoints import CheckpointLostError, CheckpointReplicator, Publication
 from stamphunt.history.file_store import DamagedFileError, FileStore
 from stamphunt.history.index.files import CorruptFileError
-from stamphunt.history.lookup import get_mergeable_files
+from stamphunt.history.lookup import get_absorbable_files
 from stamphunt.history.protocol import JudgeUnavailableError, ShardStatus
+from stamphunt.history.scheduler import QueryScheduler
 from stamphunt.history.shard_state import ShardState
 from stamphunt.journal.blobs import BlobStore
 from stamphunt.journal.client import HistoryLostError, JournalClient, LogChunk
@@ -49,10 +50,16 @@ def _iterate_causes(error: BaseException) -> Iterator[BaseException]:
 
 class ShardFollower:
     def __init__(
-        self, context: NodeContext, journal: JournalClient, blobs: BlobStore, shard: int
+        self,
+        context: NodeContext,
+        journal: JournalClient,
+        blobs: BlobStore,
+        scheduler: QueryScheduler,
+        shard: int,
     ) -> None:
         self._context = context
         self._journal = journal
+        self._scheduler = scheduler
         self._shard = shard
         self._directory = context.disk.directory / "judge" / f"shard-{shard}"
         self.store = FileStore(self._directory / "files")
@@ -177,7 +184,7 @@ class ShardFollower:
         if checkpoint := publication.checkpoint:
             # The newest index runs are needed now, because the next run may absorb them.
             files = [file for _, file in checkpoint.judge_files]
-            files += [item.file for item in get_mergeable_files(checkpoint.index_files)]
+            files += [item.file for item in get_absorbable_files(checkpoint.index_files)]
             files += [item.file for item in checkpoint.event_files[-1:]]
             await self._replicator.fetch_files(publication, files, verify=True)
             files = [item.file for item in checkpoint.event_files]
@@ -215,7 +222,8 @@ class ShardFollower:
                 if len(chunk.records):
                     backlog_seconds = received_at - self._caught_up_at if is_behind else 0.0
                     self._pending_since = received_at - (chunk.age_seconds or backlog_seconds)
-                    await state.apply_records(chunk.records)
+                    with self._scheduler.defer_queries():
+                        await state.apply_records(chunk.records)
                     self.judged_record_count += len(chunk.records)
                     if not is_replaying:
                         state.lag_histogram[get_bucket(self.lag_seconds)] += len(chunk.records)
@@ -252,6 +260,7 @@ class ShardFollower:
         while True:
             await asyncio.sleep(max(interval, _MIN_CHECKPOINT_SECONDS))
             self._check_quota()
+            await state.merge_index_runs()
             current = await self._replicator.get_publication()
             if current.version != known.version:
                 known, passive_count = current, _TAKEOVER_INTERVALS

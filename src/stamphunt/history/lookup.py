@@ -1,17 +1,20 @@
 """The operation index: which pages of a shard's log concern a block, a stamp or a writer.
 
 New entries collect in a buffer of fixed size, which is then sorted into an immutable run file.
-Lookups go from the newest run to the oldest, and stop once they have enough. Not thread-safe.
+Full runs are merged, so their number is logarithmic. Lookups go from the newest run to the oldest,
+and stop once they have enough. Not thread-safe.
 """
 
 from collections.abc import Collection, Iterator, Sequence
+from pathlib import Path
 
 import numpy as np
 
 from stamphunt.history import lookup_keys as keys
 from stamphunt.history.file_store import FileStore
 from stamphunt.history.lookup_keys import MAX_RUN_PAGES, PAGE_RECORDS
-from stamphunt.history.lookup_runs import encode_run, read_ranges
+from stamphunt.history.lookup_merge import ENTRY_LIMIT, RunMerge, fits_in_run, select_merge
+from stamphunt.history.lookup_runs import RunReader, encode_run
 from stamphunt.history.protocol import RangeFile
 from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.model.layout import Layout
@@ -30,10 +33,12 @@ def load_kernels() -> None:
     keys.remove_duplicates(entries)
 
 
-def get_mergeable_files(files: Sequence[RangeFile]) -> list[RangeFile]:
+def get_absorbable_files(
+    files: Sequence[RangeFile], buffer_entries: int = _BUFFER_ENTRIES
+) -> list[RangeFile]:
     """Return the newest runs, which `add_records` and `write_files` may have to read."""
     totals = np.cumsum([run.entry_count for run in reversed(files)])
-    return list(files[len(files) - int(totals.searchsorted(_BUFFER_ENTRIES, "right")) :])
+    return list(files[len(files) - int(totals.searchsorted(buffer_entries, "right")) :])
 
 
 def _make_bounds(key_class: int, first_key: int, last_key: int) -> tuple[int, int]:
@@ -41,8 +46,8 @@ def _make_bounds(key_class: int, first_key: int, last_key: int) -> tuple[int, in
     return base + (first_key << keys.KEY_SHIFT), base + (last_key + 1 << keys.KEY_SHIFT)
 
 
-def _get_pages(entries: Int64Array, start: int) -> list[int]:
-    pages: list[int] = ((entries >> 1) % MAX_RUN_PAGES + start // PAGE_RECORDS).tolist()
+def _get_pages(entries: Int64Array, start: int) -> Int64Array:
+    pages: Int64Array = (entries >> 1) % MAX_RUN_PAGES + start // PAGE_RECORDS
     return pages
 
 
@@ -62,13 +67,14 @@ class OperationIndex:
         self._entry_count = 0
         self._piece_ends = [0]  # the buffer is sorted between these indexes
         self._start = self._end = 0  # the positions that the buffer covers
+        self._merge: RunMerge | None = None
         self.files = list(files)
 
     def add_records(self, position: int, records: RecordArray) -> None:
         for offset in range(0, len(records), _FILL_RECORDS):
             part = records[offset : offset + _FILL_RECORDS]
             start = position + offset
-            if not self._fits_in_run(self._start, start + len(part)):
+            if not fits_in_run(self._start, start + len(part)):
                 self._flush_buffer()
             if not self._entry_count:
                 self._start = start
@@ -86,6 +92,28 @@ class OperationIndex:
         """Return files that hold every entry. Only the last few differ from the previous result."""
         self._flush_buffer()
         return list(self.files)
+
+    def advance_merge(self, temporary_path: Path) -> bool:
+        """Do one step of a merge, which reads old runs. Return False if there is none to do."""
+        absorbable_count = len(get_absorbable_files(self.files, self._buffer_entries))
+        if self._merge is None:
+            if not (runs := select_merge(self.files[: len(self.files) - absorbable_count])):
+                return False
+            self._merge = RunMerge(self._store, runs, temporary_path)
+        runs = self._merge.runs
+        if runs[-1] not in self.files:  # the buffer has absorbed it after all
+            self.close()
+        elif merged := self._merge.advance():
+            index = self.files.index(runs[0])
+            self.files = [*self.files[:index], merged, *self.files[index + len(runs) :]]
+            self.close()
+        return True
+
+    def close(self) -> None:
+        """End the merge in progress. Lookups remain possible."""
+        merge, self._merge = self._merge, None
+        if merge:
+            merge.close()
 
     def find_block_pages(
         self, address: int, position: int, count_before: int, count_after: int
@@ -105,8 +133,10 @@ class OperationIndex:
                     key = entries >> keys.KEY_SHIFT
                     length = (key & 15) + 1 << 4 * max(key_class - 1, 0)
                     covers = (key >> 4 & keys.BLOCK_KEY_MASK) + length > block
-                    for found in set(_get_pages(entries[covers], start)):
-                        (before if found <= page else after).add(found)
+                    found = np.unique(_get_pages(entries[covers], start))
+                    split = int(found.searchsorted(page, "right"))
+                    before.update(found[max(split - count_before - 1, 0) : split].tolist())
+                    after.update(found[split : split + count_after + 1].tolist())
             if len(before) > count_before:
                 break
         pages = sorted(before)[-count_before:] + sorted(after)[:count_after]
@@ -120,7 +150,7 @@ class OperationIndex:
         confirmed: set[tuple[int, int]] = set()
         for start, ranges in self._search_runs(bounds):
             for bound, entries in zip(list(bounds), ranges, strict=True):
-                pages.update(_get_pages(entries, start))
+                pages.update(_get_pages(entries, start).tolist())
                 # Search one run past the intent, which may be a resent duplicate.
                 if (entries & 1).any():
                     confirmed.add(bound)
@@ -133,7 +163,7 @@ class OperationIndex:
         bounds = [_make_bounds(keys.WRITER_CLASS, writer, writer) for writer in writers]
         pages: set[int] = set()
         for start, ranges in self._search_runs(bounds):
-            pages.update(_get_pages(np.concatenate(ranges), start))
+            pages.update(_get_pages(np.concatenate(ranges), start).tolist())
             if start <= position:
                 break
         return {page for page in pages if page >= position // PAGE_RECORDS}
@@ -145,7 +175,7 @@ class OperationIndex:
         for run in reversed(self.files):
             if not bounds:
                 return
-            yield run.start, read_ranges(self._store, run.file, bounds)
+            yield run.start, RunReader(self._store, run.file).read_ranges(bounds)
 
     def _search_buffer(self, bounds: _Bounds) -> list[Int64Array]:
         self._buffer[self._piece_ends[-1] : self._entry_count].sort()
@@ -166,9 +196,9 @@ class OperationIndex:
             self.files
             and (run := self.files[-1]).entry_count <= self._entry_count
             and run.entry_count + self._entry_count <= self._buffer_entries
-            and self._fits_in_run(run.start, self._end)
+            and fits_in_run(run.start, self._end)
         ):
-            [entries] = read_ranges(self._store, run.file, [(0, 7 << keys.CLASS_SHIFT)])
+            [entries] = RunReader(self._store, run.file).read_ranges([(0, ENTRY_LIMIT)])
             page_offset = self._start // PAGE_RECORDS - run.start // PAGE_RECORDS
             self._buffer[: self._entry_count] += page_offset << 1
             self._buffer[self._entry_count : self._entry_count + len(entries)] = entries
@@ -180,7 +210,3 @@ class OperationIndex:
         file = self._store.add_bytes(encode_run(entries))
         self.files.append(RangeFile(file, self._start, self._end, len(entries)))
         self._entry_count, self._piece_ends = 0, [0]
-
-    @staticmethod
-    def _fits_in_run(start: int, end: int) -> bool:
-        return end // PAGE_RECORDS - start // PAGE_RECORDS < MAX_RUN_PAGES

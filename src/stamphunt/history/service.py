@@ -23,6 +23,7 @@ from stamphunt.history.protocol import (
     JudgeUnavailableError,
     ShardStatus,
 )
+from stamphunt.history.scheduler import QueryScheduler
 from stamphunt.journal.blobs import BlobStore
 from stamphunt.journal.client import JournalClient
 from stamphunt.model.arrays import Int64Array, RecordArray
@@ -42,6 +43,7 @@ class JudgeService:
         self._layout = context.spec.layout
         self._journal = JournalClient(context)
         self._blobs = BlobStore(context)
+        self._scheduler = QueryScheduler()
         self._followers: dict[int, ShardFollower] = {}
         self._tasks: dict[int, asyncio.Task[None]] = {}
         register = context.network.register
@@ -86,15 +88,21 @@ class JudgeService:
     async def get_judge(self, shard: int, min_position: int = 0) -> Judge:
         """Return the shard's judge, at `min_position` or later. Use it before the next `await`.
 
+        A long query calls this before each step, and so waits for the log and for short requests.
         Let its JudgeUnavailableError reach the client, which then calls another node.
         """
-        return (await self._get_follower(shard).get_state(min_position)).judge
+        follower = self._get_follower(shard)
+        await follower.get_state(min_position)
+        await self._scheduler.wait_for_turn()
+        return (await follower.get_state(min_position)).judge  # it may have restarted meanwhile
 
     def _get_follower(self, shard: int) -> ShardFollower:
         if not 0 <= shard < self._layout.shard_count:
             raise RemoteError(f"{shard=} is not below shard_count={self._layout.shard_count}")
         if shard not in self._followers:
-            follower = ShardFollower(self._context, self._journal, self._blobs, shard)
+            follower = ShardFollower(
+                self._context, self._journal, self._blobs, self._scheduler, shard
+            )
             self._followers[shard] = follower
             self._tasks[shard] = asyncio.create_task(follower.run())
         return self._followers[shard]

@@ -16,6 +16,7 @@ from stamphunt.history.judge import Judge
 from stamphunt.history.lookup import OperationIndex
 from stamphunt.history.operations import OperationFinder
 from stamphunt.history.protocol import Checkpoint, JudgeUnavailableError, StoredFile
+from stamphunt.history.scheduler import yield_to_requests
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.histogram import create_histogram
 from stamphunt.model.run import RunSpec
@@ -83,6 +84,7 @@ class ShardState:
         self._run_id = spec.layout.run_id
         self._shard = shard
         self._store = store
+        self._merge_path = directory / "operations.merge"
         self._index_thread = ThreadPoolExecutor(1, f"index-{shard}")
         self._indexing: asyncio.Future[None] | None = None
         self._slice_blocks = _MAX_SLICE_BLOCKS
@@ -109,7 +111,7 @@ class ShardState:
         start = 0
         while start < len(records):
             if start:
-                await asyncio.sleep(0)
+                await yield_to_requests()
             end = int(totals.searchsorted(totals[start] + self._slice_blocks, "right"))
             started_at = time.monotonic()
             self._apply_slice(records[start:end])
@@ -127,6 +129,11 @@ class ShardState:
             read_records=read_records,
             run_lookup=self._run_lookup,
         )
+
+    async def merge_index_runs(self) -> None:
+        """The store must have all files of the index. Records and lookups go between the steps."""
+        while await self._run_lookup(self.index.advance_merge, self._merge_path):
+            pass
 
     async def write_checkpoint(self, is_export: bool = False) -> Checkpoint:
         """Put the files of the present state into the store.
@@ -172,6 +179,7 @@ class ShardState:
             await asyncio.to_thread(self._store.delete_files, unused)
 
     async def close(self) -> None:
+        self._index_thread.submit(self.index.close)
         await asyncio.to_thread(self._index_thread.shutdown)
 
     def _apply_slice(self, records: RecordArray) -> None:

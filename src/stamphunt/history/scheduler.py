@@ -1,0 +1,53 @@
+"""Shares a judge process's event loop between short requests, the log and long queries.
+
+The loop runs every ready task once per iteration. Receiving and applying a chunk takes ten
+iterations or more, so tasks that only yield between long steps would get nearly all of the time.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Iterator
+
+# A request takes three iterations from its socket to its reply, and a chunk of the log six.
+_YIELD_ITERATIONS = 6
+_QUERY_QUANTUM_SECONDS = 0.002
+_MAX_QUERY_DELAY_SECONDS = 0.01  # per quantum, so that a backlog does not starve the queries
+
+
+async def yield_to_requests() -> None:
+    """Let the requests that have arrived finish, unless they wait for something."""
+    for _ in range(_YIELD_ITERATIONS):
+        await asyncio.sleep(0)
+
+
+class QueryScheduler:
+    """Runs the steps of long queries one at a time, and the log's records before them."""
+
+    def __init__(self) -> None:
+        self._lock = asyncio.Lock()
+        self._quantum_end = 0.0
+        self._applying_count = 0
+        self._is_idle = asyncio.Event()
+        self._is_idle.set()
+
+    @contextlib.contextmanager
+    def defer_queries(self) -> Iterator[None]:
+        self._applying_count += 1
+        self._is_idle.clear()
+        try:
+            yield
+        finally:
+            self._applying_count -= 1
+            if not self._applying_count:
+                self._is_idle.set()
+
+    async def wait_for_turn(self) -> None:
+        """The turn lasts until the caller's next `await`."""
+        async with self._lock:
+            if time.monotonic() > self._quantum_end:
+                await yield_to_requests()
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_MAX_QUERY_DELAY_SECONDS):
+                        await self._is_idle.wait()
+                self._quantum_end = time.monotonic() + _QUERY_QUANTUM_SECONDS
