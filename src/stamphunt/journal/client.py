@@ -4,10 +4,10 @@ import asyncio
 from collections import deque
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec import Struct
 
 from stamphunt.journal.errors import HistoryLostError
 from stamphunt.journal.protocol import (
@@ -99,8 +99,7 @@ class JournalClient:
 
     async def find_leaders(self) -> None:
         """Connect to each shard's leader now, so that the first appends do not wait for that."""
-        for shard in range(len(self._shards)):
-            await self.read(shard, 0, max_records=0)
+        await asyncio.gather(*(self.read(shard, 0, 0) for shard in range(len(self._shards))))
 
     def close(self) -> None:
         """Stop resending, and cancel the futures of unconfirmed appends."""
@@ -124,14 +123,30 @@ class _Route:
     ended: asyncio.Future[None]
 
 
+class _Request(Struct):
+    """Appends in flight, and the receiver of their position."""
+
+    client: "_ShardClient"
+    route: _Route
+    appends: list[_Append]
+    sent_at: float
+
+    def set_result(self, position: int) -> None:
+        self.client.confirm_request(self, position)
+
+    def set_exception(self, error: Exception) -> None:
+        self.client.end_route(self.route, self.route.epoch + isinstance(error, RemoteError))
+
+
 class _ShardClient:
     def __init__(self, context: NodeContext, shard: int, stall_timeout: AdaptiveTimeout) -> None:
+        self._loop = asyncio.get_running_loop()
         self._stall_timeout = stall_timeout
         self._network = context.network
         self._node_count = context.spec.get_node_count("checker")
         self._shard = shard
         self._queue: deque[_Append] = deque()
-        self._requests: deque[list[_Append]] = deque()  # in flight on the current route
+        self._requests: deque[_Request] = deque()  # in flight on the current route
         self._route: _Route | None = None
         self._route_found = asyncio.Event()
         self._minimum_epoch = 1
@@ -144,13 +159,29 @@ class _ShardClient:
         self._is_closed = False
 
     def append(self, data: bytes) -> asyncio.Future[int]:
-        loop = asyncio.get_running_loop()
-        future: asyncio.Future[int] = loop.create_future()
+        future: asyncio.Future[int] = self._loop.create_future()
+        if self._route and not self._requests and not self._queue:
+            self._send_appends(self._route, [(data, future)], data)
+            return future
         self._queue.append((data, future))
         if not self._is_send_scheduled and len(self._requests) < _MAX_REQUESTS_IN_FLIGHT:
             self._is_send_scheduled = True
-            loop.call_soon(self._send_queue)
+            self._loop.call_soon(self._send_queue)
         return future
+
+    def confirm_request(self, request: _Request, position: int) -> None:
+        if request.route is not self._route:
+            return
+        self._requests.popleft()  # the leader confirms in order
+        for data, future in request.appends:
+            if not future.done():
+                future.set_result(position)
+            position += len(data) // RECORD_SIZE
+        self._confirmed_count += 1
+        self._stall_timeout.add_sample(self._loop.time() - request.sent_at)
+        self._note_committed(position)
+        if self._queue:
+            self._send_queue()
 
     async def read(self, request: ReadRequest) -> ReadResponse:
         while True:
@@ -168,7 +199,7 @@ class _ShardClient:
                     self._note_committed(response.committed_position)
                     return response
             except RpcError:
-                self._end_route(route, route.epoch)
+                self.end_route(route, route.epoch)
                 await asyncio.sleep(_RETRY_SECONDS)
             finally:
                 reply.cancel()
@@ -176,7 +207,7 @@ class _ShardClient:
     def close(self) -> None:
         self._is_closed = True
         if self._route:
-            self._end_route(self._route, self._route.epoch)
+            self.end_route(self._route, self._route.epoch)
         if self._stall_timer:
             self._stall_timer.cancel()
         for task in self._searches.values():
@@ -199,9 +230,8 @@ class _ShardClient:
         self._is_send_scheduled = False
         if self._is_closed or not self._queue:
             return
-        if self._stall_timer is None:
-            self._start_stall_timer()
         if (route := self._route) is None:
+            self._start_stall_timer()
             self._search_leader()
             return
         queue = self._queue
@@ -210,45 +240,34 @@ class _ShardClient:
             size = len(appends[0][0])
             while queue and (size := size + len(queue[0][0])) <= _COALESCED_BYTES:
                 appends.append(queue.popleft())
-            self._requests.append(appends)
-            data = b"".join([data for data, _ in appends])
-            reply = route.connection.call(
-                APPEND, AppendRequest(self._shard, route.epoch, data), None
-            )
-            reply.add_done_callback(partial(self._handle_reply, route, reply.get_loop().time()))
+            self._send_appends(route, appends, b"".join([data for data, _ in appends]))
 
-    def _handle_reply(self, route: _Route, sent_at: float, reply: asyncio.Future[int]) -> None:
-        if error := reply.exception():
-            self._end_route(route, route.epoch + isinstance(error, RemoteError))
-        elif route is self._route:
-            # The leader confirms in order, so this is the reply to the oldest request.
-            position = reply.result()
-            for data, future in self._requests.popleft():
-                if not future.done():
-                    future.set_result(position)
-                position += len(data) // RECORD_SIZE
-            self._confirmed_count += 1
-            self._stall_timeout.add_sample(reply.get_loop().time() - sent_at)
-            self._note_committed(position)
-            self._send_queue()
+    def _send_appends(self, route: _Route, appends: list[_Append], data: bytes) -> None:
+        request = _Request(self, route, appends, self._loop.time())
+        self._requests.append(request)
+        message = AppendRequest(self._shard, route.epoch, data)
+        route.connection.send_request(APPEND, message, request)
+        self._start_stall_timer()
 
     def _note_committed(self, position: int) -> None:
-        self._committed_position = max(self._committed_position, position)
+        if position > self._committed_position:
+            self._committed_position = position
 
-    def _end_route(self, route: _Route, minimum_epoch: int) -> None:
+    def end_route(self, route: _Route, minimum_epoch: int) -> None:
         if route is self._route:
             self._route = None
             self._route_found.clear()
             self._minimum_epoch = minimum_epoch
             route.ended.set_result(None)
             while self._requests:
-                self._queue.extendleft(reversed(self._requests.pop()))
+                self._queue.extendleft(reversed(self._requests.pop().appends))
             self._send_queue()
 
     def _start_stall_timer(self) -> None:
-        self._stall_timer = asyncio.get_running_loop().call_later(
-            self._stall_timeout.seconds, self._check_stall, self._confirmed_count
-        )
+        if self._stall_timer is None:
+            self._stall_timer = self._loop.call_later(
+                self._stall_timeout.seconds, self._check_stall, self._confirmed_count
+            )
 
     def _check_stall(self, previous_count: int) -> None:
         self._stall_timer = None
@@ -283,7 +302,7 @@ class _ShardClient:
 
     def _start_route(self, route: _Route) -> None:
         if self._route:
-            self._end_route(self._route, route.epoch)
+            self.end_route(self._route, route.epoch)
         self._route = route
         self._minimum_epoch = route.epoch + 1
         self._search_deadline = 0.0

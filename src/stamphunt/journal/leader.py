@@ -4,15 +4,15 @@ import asyncio
 import logging
 from bisect import bisect_right
 from collections import deque
-from dataclasses import dataclass
-from functools import partial
+
+from msgspec import Struct
 
 from stamphunt.journal.catalog import Segment
 from stamphunt.journal.peers import Peers
 from stamphunt.journal.protocol import REPLICATE, ReplicateRequest
 from stamphunt.journal.replica import Replica
 from stamphunt.model.records import RECORD_SIZE
-from stamphunt.transport.method import RemoteError
+from stamphunt.transport.method import Receiver, RemoteError
 
 logger = logging.getLogger(__name__)
 
@@ -21,13 +21,23 @@ _BATCH_BYTES = 2 << 20
 _COMMIT_TIME_RESOLUTION_SECONDS = 0.005
 _MAX_COMMIT_TIMES = 1 << 14
 
-_Append = tuple[bytes, asyncio.Future[int]]
+_Append = tuple[bytes, Receiver[int]]
 
 
-@dataclass(slots=True)
-class _Batch:
+class _Batch(Struct):
+    """The receiver of each member's acknowledgement."""
+
+    leader: "Leader"
     appends: list[_Append]
     missing_count: int  # of acknowledgements
+
+    def set_result(self, _: None) -> None:
+        self.missing_count -= 1
+        if not self.missing_count:
+            self.leader.commit_batches()
+
+    def set_exception(self, error: Exception) -> None:
+        self.leader.stop(error)
 
 
 class Leader:
@@ -50,13 +60,18 @@ class Leader:
         self.changed = asyncio.Event()  # pulsed by each commit and by `stop`
         self.is_stopped = False
 
-    def append(self, data: bytes) -> asyncio.Future[int]:
-        future: asyncio.Future[int] = self._loop.create_future()
-        self._queue.append((data, future))
+    def append(self, data: bytes, receiver: Receiver[int]) -> None:
+        """`receiver` gets the position of the first record once `data` is committed."""
+        self._queue.append((data, receiver))
         if not self._is_send_scheduled and len(self._batches) < _MAX_BATCHES_IN_FLIGHT:
             self._is_send_scheduled = True
             self._loop.call_soon(self._send_queue)
-        return future
+
+    def commit_batches(self) -> None:
+        """Confirm the oldest batches, as far as every member has acknowledged them."""
+        while self._batches and not self._batches[0].missing_count:
+            self._commit_batch(self._batches.popleft())
+        self._send_queue()
 
     def get_age_seconds(self, position: int) -> float:
         """Return the time since `position` was committed; a lower bound for old positions."""
@@ -71,8 +86,8 @@ class Leader:
         logger.info("stopped leading segment %s: %s", self.segment.id, reason)
         self.is_stopped = True
         for appends in (*(batch.appends for batch in self._batches), self._queue):
-            for _, future in appends:
-                future.set_exception(RemoteError(f"segment {self.segment.id} is closed"))
+            for _, receiver in appends:
+                receiver.set_exception(RemoteError(f"segment {self.segment.id} is closed"))
         self._batches.clear()
         self._queue.clear()
         self.changed.set()
@@ -85,31 +100,21 @@ class Leader:
             size = len(appends[0][0])
             while queue and (size := size + len(queue[0][0])) <= _BATCH_BYTES:
                 appends.append(queue.popleft())
-            self._send_batch(_Batch(appends, len(self.segment.members)))
+            self._send_batch(_Batch(self, appends, len(self.segment.members)))
 
     def _send_batch(self, batch: _Batch) -> None:
         self._batches.append(batch)
         data = b"".join([data for data, _ in batch.appends])
         offsets = self._next_offset, self.committed_position - self.segment.start
         self._next_offset += len(data) // RECORD_SIZE
-        handle_reply = partial(self._handle_reply, batch)
         for connection, incarnation in self._followers:
             request = ReplicateRequest(self.segment.id, incarnation, *offsets, data)
-            connection.call(REPLICATE, request, None).add_done_callback(handle_reply)
+            connection.send_request(REPLICATE, request, batch)
         request = ReplicateRequest(self.segment.id, self._replica.incarnation, *offsets, data)
         try:
-            self._replica.replicate(request).add_done_callback(handle_reply)
+            self._replica.replicate(request, batch)
         except RemoteError as error:
             self.stop(error)
-
-    def _handle_reply(self, batch: _Batch, reply: asyncio.Future[None]) -> None:
-        if error := reply.exception():
-            self.stop(error)
-            return
-        batch.missing_count -= 1
-        while self._batches and self._batches[0].missing_count == 0:
-            self._commit_batch(self._batches.popleft())
-        self._send_queue()
 
     def _commit_batch(self, batch: _Batch) -> None:
         position, now, times = self.committed_position, self._loop.time(), self._commit_times
@@ -117,8 +122,8 @@ class Leader:
             times.append((position, now))
             if len(times) > _MAX_COMMIT_TIMES:
                 del times[: _MAX_COMMIT_TIMES // 4]
-        for data, future in batch.appends:
-            future.set_result(position)
+        for data, receiver in batch.appends:
+            receiver.set_result(position)
             position += len(data) // RECORD_SIZE
         self.committed_position = position
         self.changed.set()

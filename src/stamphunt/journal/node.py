@@ -48,6 +48,7 @@ class JournalNode:
         self, context: NodeContext, volume: Volume, settings: Settings, incarnation: int
     ) -> None:
         self._settings = settings
+        self._network = context.network
         self.replica = Replica(volume, settings, context.spec.layout, incarnation)
         self.peers = Peers(context, settings, self._get_status)
         self.shards = [
@@ -55,7 +56,7 @@ class JournalNode:
             for index in range(context.spec.layout.shard_count)
         ]
         self._repairer = Repairer(self.shards, self.replica, volume, self.peers, settings)
-        self._register_client_handlers(context)
+        self._register_client_handlers()
         self._register_metrics(context)
 
     async def run(self) -> None:
@@ -91,16 +92,18 @@ class JournalNode:
             [shard.index for shard in self.shards if shard.is_supported],
         )
 
-    def _register_client_handlers(self, context: NodeContext) -> None:
-        network, shards = context.network, self.shards
+    def _register_client_handlers(self) -> None:
+        network, shards = self._network, self.shards
         network.register(GET_STATUS, lambda _, __: self._get_status())
         network.register(LOCATE, lambda request, _: shards[request.shard].locate_leader(request))
-        network.register(APPEND, lambda request, _: shards[request.shard].append(request))
+        network.register_deferred(
+            APPEND, lambda request, reply: shards[request.shard].append(request, reply)
+        )
         network.register(READ, lambda request, _: shards[request.shard].read(request))
 
     def _register_peer_handlers(self) -> None:
         """Before the replay has ended, these would deny having records that the disk holds."""
-        self.peers.serve(REPLICATE, self.replica.replicate)
+        self._network.register_deferred(REPLICATE, self.replica.replicate)
         self.peers.serve(FENCE, self.replica.fence_segment)
         self.peers.serve(FETCH, self.replica.fetch_records)
         self.peers.serve(STORE, self.replica.store_records)

@@ -23,7 +23,7 @@ from stamphunt.journal.wal import FRAME_OVERHEAD_BYTES, WriteAheadLog
 from stamphunt.model.layout import Layout
 from stamphunt.model.records import RECORD_SIZE
 from stamphunt.runtime.latency import AdaptiveTimeout
-from stamphunt.transport.method import RemoteError
+from stamphunt.transport.method import Receiver, RemoteError
 
 logger = logging.getLogger(__name__)
 
@@ -76,8 +76,8 @@ class Replica:
         now = asyncio.get_running_loop().time()
         return self._busy_since is None or now - self._busy_since < self._commit_timeout.seconds
 
-    def replicate(self, request: ReplicateRequest) -> asyncio.Future[None]:
-        """Resolve, in order, when the records are durable. Fails once the segment is fenced."""
+    def replicate(self, request: ReplicateRequest, receiver: Receiver[None]) -> None:
+        """Acknowledge, in order, when the records are durable. Fails once the segment is fenced."""
         shard, epoch = request.segment
         if request.incarnation != self.incarnation or epoch <= self._fenced_epochs[shard]:
             raise RemoteError(f"segment {request.segment} is fenced")
@@ -90,11 +90,9 @@ class Replica:
             raise RemoteError(f"offset={request.offset} is not the next offset, {tail.end}")
         tail.data += request.data
         tail.committed = request.committed_offset
-        future: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        tail.waiters.append((tail.end, future))
+        tail.waiters.append((tail.end, receiver))
         self._unwritten[tail] = None
         self._write_needed.set()
-        return future
 
     def fence_epochs(self, shard: int, epoch: int) -> None:
         """Acknowledge nothing more for the segments of `shard` up to `epoch`."""
@@ -145,13 +143,10 @@ class Replica:
         extent, used_bytes = 0, self._settings.extent_bytes
         while True:
             self._busy_since = None
+            await asyncio.sleep(0)  # a commit may have kept the event loop from its sockets
             while not self._unwritten:
                 self._write_needed.clear()
                 await self._write_needed.wait()
-            # A commit may block the event loop. The previous group's acknowledgements and
-            # confirmations need two more iterations to reach their sockets.
-            await asyncio.sleep(0)
-            await asyncio.sleep(0)
             self._busy_since = loop.time()
             if self._settings.extent_bytes - used_bytes < _MIN_FRAME_BYTES:
                 extent, used_bytes = await self._take_extent(), 0

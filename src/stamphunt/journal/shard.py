@@ -22,7 +22,7 @@ from stamphunt.journal.replica import Replica
 from stamphunt.journal.settings import COPY_COUNT, MINIMUM_COPY_COUNT, Settings
 from stamphunt.metadata.store import MetadataStore, MetadataUnavailableError
 from stamphunt.model.records import RECORD_SIZE
-from stamphunt.transport.method import RemoteError, RpcError
+from stamphunt.transport.method import Receiver, RemoteError, RpcError
 
 logger = logging.getLogger(__name__)
 
@@ -67,13 +67,13 @@ class Shard:
                 return self.epoch
         return None
 
-    def append(self, request: AppendRequest) -> asyncio.Future[int]:
+    def append(self, request: AppendRequest, receiver: Receiver[int]) -> None:
         leader = self._leader
         if leader is None or leader.is_stopped or request.epoch != self.epoch:
             raise RemoteError(f"not the leader of shard {self.index} in epoch {request.epoch}")
         if len(request.data) % RECORD_SIZE:
             raise RemoteError(f"{len(request.data)} bytes are not a whole number of records")
-        return leader.append(request.data)
+        leader.append(request.data, receiver)
 
     async def read(self, request: ReadRequest) -> ReadResponse:
         if (leader := self.get_active_leader()) is None:

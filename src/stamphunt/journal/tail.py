@@ -1,12 +1,12 @@
 """The records of a segment that a node holds in memory until they are in chunk files."""
 
-import asyncio
 from collections import defaultdict, deque
 from dataclasses import dataclass, field
 
 from stamphunt.journal.protocol import SegmentId
 from stamphunt.journal.wal import Frame
 from stamphunt.model.records import RECORD_SIZE
+from stamphunt.transport.method import Receiver
 
 
 @dataclass(eq=False)
@@ -22,7 +22,7 @@ class Tail:
     committed: int = 0  # as last heard from the leader
     is_closed: bool = False  # no more records are accepted or acknowledged
     data: bytearray = field(default_factory=bytearray)
-    waiters: deque[tuple[int, asyncio.Future[None]]] = field(default_factory=deque)  # by end
+    waiters: deque[tuple[int, Receiver[None]]] = field(default_factory=deque)  # by end
 
     @property
     def end(self) -> int:

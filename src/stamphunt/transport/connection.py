@@ -13,13 +13,15 @@ import struct
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from functools import partial
-from typing import Any, cast
+from inspect import isawaitable
+from typing import Any, NamedTuple, cast
 
-from msgspec import DecodeError
+from msgspec import DecodeError, Struct
 
 from stamphunt.transport.codec import ENCODER
 from stamphunt.transport.method import (
     Method,
+    Receiver,
     RemoteError,
     Request,
     Response,
@@ -33,6 +35,10 @@ MAX_FRAME_BYTES = 128 << 20
 HEADER = struct.Struct("<IIII")
 HELLO, REQUEST, NOTIFICATION, RESPONSE, ERROR = range(0x53480101, 0x53480106)
 
+_HEADER_SIZE = HEADER.size
+_encode_message = ENCODER.encode
+
+_MIN_GATHERED_BYTES = 1 << 16  # a smaller body is cheaper to copy behind its header
 _MAX_HELLO_BYTES = 256
 _MAX_WRITE_BUFFER_BYTES = 4 * MAX_FRAME_BYTES
 _HELLO_TIMEOUT_SECONDS = 30
@@ -42,13 +48,46 @@ _UNACKNOWLEDGED_TIMEOUT_MS = 5000
 # Requests and notifications that this process has received, by method name.
 REQUEST_COUNTS: defaultdict[str, int] = defaultdict(int)
 
-Handlers = Mapping[int, tuple[Method[Any, Any], Callable[[Any, "Connection"], Any]]]
+
+class Handler(NamedTuple):
+    method: Method[Any, Any]
+    function: Callable[[Any, Any], Any]
+    takes_reply: bool  # its second argument is a Receiver, not the connection
+
+
+class _Reply(Struct, gc=False):
+    connection: "Connection"
+    request_id: int | None  # None for a notification
+
+    def set_result(self, result: object) -> None:
+        if self.request_id is not None:
+            self.connection._send(RESPONSE, self.request_id, 0, result)
+
+    def set_exception(self, error: Exception) -> None:
+        self.connection._send_error(self.request_id, error)
+
+
+class _FutureReceiver(Struct):
+    future: asyncio.Future[Any]
+    timer: asyncio.TimerHandle | None = None
+
+    def set_result(self, result: object) -> None:
+        if self.timer:
+            self.timer.cancel()
+        if not self.future.done():
+            self.future.set_result(result)
+
+    def set_exception(self, error: Exception) -> None:
+        if self.timer:
+            self.timer.cancel()
+        if not self.future.done():
+            self.future.set_exception(error)
 
 
 class Connection(asyncio.Protocol):
     """Requests reach their handlers in the order in which they were sent."""
 
-    def __init__(self, handlers: Handlers, token: bytes, peer: str | None) -> None:
+    def __init__(self, handlers: Mapping[int, Handler], token: bytes, peer: str | None) -> None:
         """`peer` is the name of the process that was dialled, or None for an accepted socket."""
         self._loop = asyncio.get_running_loop()
         self._handlers = handlers
@@ -58,7 +97,7 @@ class Connection(asyncio.Protocol):
         self._buffered_bytes = 0
         self._required_bytes = HEADER.size
         self._last_request_id = 0
-        self._calls: dict[int, tuple[asyncio.Future[Any], Method[Any, Any], Any]] = {}
+        self._calls: dict[int, tuple[Receiver[Any], Method[Any, Any]]] = {}
         self._tasks: set[asyncio.Future[Any]] = set()
         self._close_callbacks: list[Callable[[], object]] = []
         self.peer = peer or ""
@@ -69,15 +108,22 @@ class Connection(asyncio.Protocol):
         self, method: Method[Request, Response], request: Request, timeout: float | None
     ) -> asyncio.Future[Response]:
         """Send the request now. The future fails with RpcError."""
-        future: asyncio.Future[Response] = self._loop.create_future()
-        if self.is_closed:
-            future.set_exception(RpcError(f"{method.name}: connection to {self.peer} is closed"))
-            return future
+        receiver = _FutureReceiver(self._loop.create_future())
+        request_id = self.send_request(method, request, receiver)
+        if timeout:
+            receiver.timer = self._loop.call_later(timeout, self._expire_call, request_id, timeout)
+        return receiver.future
+
+    def send_request(
+        self, method: Method[Request, Response], request: Request, receiver: Receiver[Response]
+    ) -> int:
+        """Return the request ID. `receiver` gets the response or an RpcError after this call."""
         request_id = self._last_request_id = (self._last_request_id + 1) & 0xFFFFFFFF
         self._send(REQUEST, request_id, method.id, request)
-        timer = timeout and self._loop.call_later(timeout, self._expire_call, request_id, timeout)
-        self._calls[request_id] = future, method, timer
-        return future
+        self._calls[request_id] = receiver, method
+        if self.is_closed:
+            self._loop.call_soon(self._fail_call, request_id, RpcError, "connection is closed")
+        return request_id
 
     def notify(self, method: Method[Request, Any], request: Request) -> None:
         """Send a request that gets no reply. It is dropped if the connection is closed."""
@@ -97,6 +143,7 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self._transport.set_write_buffer_limits(_MAX_WRITE_BUFFER_BYTES)
         tcp = transport.get_extra_info("socket")
         tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNACKNOWLEDGED_TIMEOUT_MS)
         tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 30)
@@ -114,6 +161,9 @@ class Connection(asyncio.Protocol):
         for callback in self._close_callbacks:
             callback()
 
+    def pause_writing(self) -> None:
+        self._refuse_peer(f"over {_MAX_WRITE_BUFFER_BYTES} bytes are waiting to be sent")
+
     def data_received(self, data: bytes) -> None:
         self.traffic_bytes += len(data)
         if self._chunks:
@@ -124,24 +174,38 @@ class Connection(asyncio.Protocol):
             data = b"".join(self._chunks)
             self._chunks = []
         view = memoryview(data)
-        offset, size = 0, len(data)
-        self._required_bytes = HEADER.size
-        while size - offset >= HEADER.size and not self.is_closed:
+        offset, size, required_bytes = 0, len(data), _HEADER_SIZE
+        while size - offset >= _HEADER_SIZE and not self.is_closed:
             length, kind, request_id, method_id = HEADER.unpack_from(data, offset)
-            if not self._check_header(length, kind):
+            is_usual = self._authenticated and HELLO < kind <= ERROR and length <= MAX_FRAME_BYTES
+            if not is_usual and not self._check_header(length, kind):
                 return
-            end = offset + HEADER.size + length
+            end = offset + _HEADER_SIZE + length
             if end > size:
-                self._required_bytes = end - offset
+                required_bytes = end - offset
                 break
+            body = view[end - length : end]
             try:
-                self._handle_frame(kind, request_id, method_id, view[offset + HEADER.size : end])
+                if kind == RESPONSE:
+                    if call := self._calls.get(request_id):
+                        response = call[1].decode_response(body)
+                        del self._calls[request_id]
+                        call[0].set_result(response)
+                elif kind == REQUEST:
+                    self._handle_request(request_id, method_id, body)
+                elif kind == NOTIFICATION:
+                    self._handle_request(None, method_id, body)
+                elif kind == ERROR:
+                    self._fail_call(request_id, RemoteError, str(body, "utf-8", "replace"))
+                else:
+                    self._check_token(body)
             except DecodeError as error:
                 self._refuse_peer(f"malformed frame: {error}")
             offset = end
         if offset < size:
             self._chunks = [data[offset:]]
             self._buffered_bytes = size - offset
+            self._required_bytes = required_bytes
 
     def _check_header(self, length: int, kind: int) -> bool:
         if not self._authenticated and (kind != HELLO or length > _MAX_HELLO_BYTES):
@@ -152,35 +216,23 @@ class Connection(asyncio.Protocol):
             self._refuse_peer(f"oversized frame: {length} bytes, limit {MAX_FRAME_BYTES}")
         return not self.is_closed
 
-    def _handle_frame(self, kind: int, request_id: int, method_id: int, body: memoryview) -> None:
-        if kind == RESPONSE:
-            if call := self._calls.get(request_id):
-                future, method, timer = call
-                response = method.decode_response(body)
-                del self._calls[request_id]
-                if timer:
-                    timer.cancel()
-                if not future.done():
-                    future.set_result(response)
-        elif kind == ERROR:
-            self._fail_call(request_id, RemoteError, str(body, "utf-8", "replace"))
-        elif kind != HELLO:
-            self._handle_request(request_id if kind == REQUEST else None, method_id, body)
-        elif hmac.compare_digest(body, self._token):
+    def _check_token(self, token: memoryview) -> None:
+        if hmac.compare_digest(token, self._token):
             self._authenticated = True
         else:
             self._refuse_peer("wrong credentials, or those of another run")
 
     def _handle_request(self, request_id: int | None, method_id: int, body: memoryview) -> None:
-        if method_id not in self._handlers:
+        if (handler := self._handlers.get(method_id)) is None:
             self._send_error(request_id, RemoteError(f"method {method_id:#x} is not served"))
             return
-        method, handler = self._handlers[method_id]
+        method, function, takes_reply = handler
         REQUEST_COUNTS[method.name] += 1
         request = method.decode_request(body)
         try:
-            result = handler(request, self)
-            if asyncio.iscoroutine(result) or isinstance(result, asyncio.Future):
+            if takes_reply:
+                function(request, _Reply(self, request_id))
+            elif (result := function(request, self)) is not None and isawaitable(result):
                 task = asyncio.ensure_future(result)
                 self._tasks.add(task)
                 task.add_done_callback(partial(self._finish_request, request_id))
@@ -201,36 +253,31 @@ class Connection(asyncio.Protocol):
             self._send_error(request_id, error)
 
     def _send(self, kind: int, request_id: int, method_id: int, message: object) -> None:
-        frame = bytearray(HEADER.size)
-        ENCODER.encode_into(message, frame, HEADER.size)
-        length = len(frame) - HEADER.size
-        if length > MAX_FRAME_BYTES:
-            raise ValueError(f"message of {length} bytes exceeds {MAX_FRAME_BYTES=}")
-        HEADER.pack_into(frame, 0, length, kind, request_id, method_id)
-        self._write_frame(frame)
+        self._write_frame(kind, request_id, method_id, _encode_message(message))
 
     def _send_error(self, request_id: int | None, error: Exception) -> None:
         if not isinstance(error, RpcError):
             logger.error("handler failed for peer %s", self.peer, exc_info=error)
         if request_id is not None:
             body = (str(error) if isinstance(error, RpcError) else repr(error)).encode()
-            self._write_frame(HEADER.pack(len(body), ERROR, request_id, 0) + body)
+            self._write_frame(ERROR, request_id, 0, body)
 
-    def _write_frame(self, frame: bytes | bytearray) -> None:
+    def _write_frame(self, kind: int, request_id: int, method_id: int, body: bytes) -> None:
+        if (length := len(body)) > MAX_FRAME_BYTES:
+            raise ValueError(f"message of {length} bytes exceeds {MAX_FRAME_BYTES=}")
         if self.is_closed or self._transport.is_closing():
             return
-        self.traffic_bytes += len(frame)
-        self._transport.write(frame)
-        if self._transport.get_write_buffer_size() > _MAX_WRITE_BUFFER_BYTES:
-            self._refuse_peer(f"over {_MAX_WRITE_BUFFER_BYTES} bytes are waiting to be sent")
+        self.traffic_bytes += _HEADER_SIZE + length
+        header = HEADER.pack(length, kind, request_id, method_id)
+        if length < _MIN_GATHERED_BYTES:
+            self._transport.write(header + body)
+        else:
+            self._transport.writelines((header, body))
 
     def _fail_call(self, request_id: int, error_type: type[RpcError], reason: str) -> None:
         if call := self._calls.pop(request_id, None):
-            future, method, timer = call
-            if timer:
-                timer.cancel()
-            if not future.done():
-                future.set_exception(error_type(f"{method.name} at {self.peer}: {reason}"))
+            receiver, method = call
+            receiver.set_exception(error_type(f"{method.name} at {self.peer}: {reason}"))
 
     def _expire_call(self, request_id: int, timeout: float) -> None:
         self._fail_call(request_id, RpcTimeoutError, f"no reply within {timeout} s")

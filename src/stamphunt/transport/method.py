@@ -1,12 +1,13 @@
 """Typed RPC methods, and the errors of a call."""
 
 import zlib
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, Protocol, TypeVar
 
 from stamphunt.transport.codec import create_decoder
 
 Request = TypeVar("Request")
 Response = TypeVar("Response")
+Result_contra = TypeVar("Result_contra", contravariant=True)
 
 
 class RpcError(Exception):
@@ -23,6 +24,14 @@ class RpcTimeoutError(RpcError):
 
 class RemoteError(RpcError):
     """The handler raised an exception. Raise it in a handler to reject a request unlogged."""
+
+
+class Receiver(Protocol[Result_contra]):
+    """Takes the outcome of one request, once. Unlike a future, it costs no event loop iteration."""
+
+    def set_result(self, result: Result_contra, /) -> None: ...
+
+    def set_exception(self, error: Exception, /) -> None: ...
 
 
 class Method(Generic[Request, Response]):

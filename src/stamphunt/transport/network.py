@@ -12,9 +12,9 @@ from typing import Any
 
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.run import Endpoint
-from stamphunt.transport.connection import Connection
+from stamphunt.transport.connection import Connection, Handler
 from stamphunt.transport.credentials import Credentials
-from stamphunt.transport.method import ConnectError, Method, Request, Response
+from stamphunt.transport.method import ConnectError, Method, Receiver, Request, Response
 
 logger = logging.getLogger(__name__)
 
@@ -60,7 +60,7 @@ class Network:
         self.endpoints = endpoints
         self.credentials = credentials
         self._source_host = source_host
-        self._handlers: dict[int, tuple[Method[Any, Any], Callable[[Any, Connection], Any]]] = {}
+        self._handlers: dict[int, Handler] = {}
         self._shared: dict[str, asyncio.Task[Connection]] = {}
         self._connections: set[Connection] = set()
         self._tasks: set[asyncio.Task[None]] = set()
@@ -75,7 +75,15 @@ class Network:
         A handler returns the response, a future or a coroutine. A plain function runs at once, so
         it sees requests strictly in order and costs no task.
         """
-        self._handlers[method.id] = method, handler
+        self._handlers[method.id] = Handler(method, handler, takes_reply=False)
+
+    def register_deferred(
+        self,
+        method: Method[Request, Response],
+        handler: Callable[[Request, Receiver[Response]], None],
+    ) -> None:
+        """Like `register`, for a handler that either raises or replies through its receiver."""
+        self._handlers[method.id] = Handler(method, handler, takes_reply=True)
 
     def listen(self, name: str) -> None:
         """Start accepting connections on the endpoint of process `name`."""

@@ -63,8 +63,11 @@ class Socket:
     def is_closing(self):
         return self._is_closed
 
-    def get_write_buffer_size(self):
-        return 0
+    def writelines(self, parts):
+        self.write(b"".join(parts))
+
+    def set_write_buffer_limits(self, high):
+        pass
 
     def get_extra_info(self, name):
         return self
