@@ -16,11 +16,12 @@ import numpy as np
 import zstandard
 from xxhash import xxh3_64_intdigest
 
-from stamphunt.model.arrays import ByteArray
+from stamphunt.journal.planes import join_planes, split_planes
 from stamphunt.model.records import RECORD_SIZE
 
 BLOCK_RECORDS = 4096
 
+_BLOCK_BYTES = BLOCK_RECORDS * RECORD_SIZE
 _MAGIC = b"SHCHUNK1"
 _PREFIX = struct.Struct("<8sQ")
 _FIELDS = struct.Struct("<Iq")
@@ -34,27 +35,19 @@ class DamagedChunkError(Exception):
 
 def encode_chunk(label: str, data: bytes, boundary: int = 0) -> bytes:
     """`boundary` is stored for the caller: the offset of the last known end of an append."""
-    rows = np.frombuffer(data, np.uint8).reshape(-1, RECORD_SIZE)
-    blocks = _compress_blocks(_transpose_blocks(rows))
+    full_size = len(data) - len(data) % _BLOCK_BYTES
+    planes = split_planes(memoryview(data)[:full_size], BLOCK_RECORDS)
+    if rest := memoryview(data)[full_size:]:
+        planes += split_planes(rest, len(rest) // RECORD_SIZE)
+    blocks = _compress_blocks(planes)
     entries = [_ENTRY.pack(len(block), xxh3_64_intdigest(block)) for block in blocks]
-    index = b"".join([_FIELDS.pack(len(rows), boundary), *entries])
+    index = b"".join([_FIELDS.pack(len(data) // RECORD_SIZE, boundary), *entries])
     prefix = _PREFIX.pack(_MAGIC, xxh3_64_intdigest(label.encode() + index))
     return b"".join([prefix, index, *blocks])
 
 
-# These two release the GIL once per chunk, not per block: each time that a background thread takes
-# it back, the event loop waits for two thread wake-ups.
-
-
-def _transpose_blocks(rows: ByteArray) -> list[memoryview]:
-    full_count = len(rows) - len(rows) % BLOCK_RECORDS
-    planes = list(rows[:full_count].reshape(-1, BLOCK_RECORDS, RECORD_SIZE).swapaxes(1, 2).copy())
-    if full_count < len(rows):
-        planes.append(rows[full_count:].T.copy())
-    return [block.data for block in planes]
-
-
 def _compress_blocks(blocks: list[memoryview]) -> list[bytes]:
+    """Release the GIL once: each time that a thread takes it back, the event loop waits."""
     compressor = zstandard.ZstdCompressor(level=1)
     # Builds of zstandard against a system library lack this method.
     if not blocks or "multi_compress_to_buffer" not in zstandard.backend_features:
@@ -88,7 +81,7 @@ class ChunkReader:
     def read_records(self, index: int, max_records: int) -> bytes:
         """Stop before a damaged block, unless it is the first."""
         end = min(index + max_records, self.record_count)
-        parts: list[bytes] = []
+        parts: list[memoryview] = []
         while index < end:
             block_index, skipped = divmod(index, BLOCK_RECORDS)
             try:
@@ -97,8 +90,8 @@ class ChunkReader:
                 if parts:
                     break
                 raise
-            planes = np.frombuffer(zstandard.decompress(block), np.uint8).reshape(RECORD_SIZE, -1)
-            parts.append(planes[:, skipped : skipped + end - index].T.tobytes())
+            planes = np.frombuffer(zstandard.decompress(block), np.uint8)
+            parts.append(join_planes(planes, skipped, skipped + end - index).data)
             index += BLOCK_RECORDS - skipped
         return b"".join(parts)
 
