@@ -11,9 +11,13 @@ import json
 import multiprocessing
 import os
 import signal
+import socket
+import subprocess
+import sys
 import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -23,7 +27,7 @@ import psutil
 import uvloop
 from etcd3gw.client import Etcd3Client
 
-from benchmarks.support import journal_load
+from benchmarks.support import bare_server, journal_load
 from stamphunt.journal.chunk_store import DIRECTORY
 from stamphunt.journal.chunks import ChunkReader
 from stamphunt.journal.client import JournalClient
@@ -171,10 +175,26 @@ async def measure_etcd(directory, seconds):
         etcd.kill()
 
 
+async def measure_bare_servers(_, seconds):
+    with ExitStack() as stack:
+        addresses, servers = [], []
+        for _ in range(3):
+            listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+            command = [sys.executable, bare_server.__file__, str(listener.fileno())]
+            addresses.append(listener.getsockname())
+            servers.append(subprocess.Popen(command, pass_fds=[listener.fileno()]))
+            stack.enter_context(servers[-1])
+            stack.callback(servers[-1].kill)
+        load = partial(journal_load.saturate_bare_servers, addresses)
+        figures, _ = await apply_load(load, servers, seconds, CONNECTION_COUNT, GENERATOR_COUNT)
+        return figures
+
+
 CASES = {
     "fdatasync": lambda directory, seconds: asyncio.to_thread(
         measure_fdatasync, directory, seconds
     ),
+    "bare": measure_bare_servers,
     "etcd": measure_etcd,
     "peak": measure_journal,
     "paced_4_relays": partial(measure_journal, relay_count=4),

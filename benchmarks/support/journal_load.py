@@ -10,6 +10,7 @@ from urllib.parse import urlsplit
 import numpy as np
 import uvloop
 
+from benchmarks.support.bare_server import BareClientConnection
 from benchmarks.support.etcd_grpc import EtcdPutConnection
 from stamphunt.journal.client import JournalClient
 from stamphunt.model.layout import FILE_SHIFT
@@ -84,6 +85,19 @@ async def saturate_etcd(url, seed, client_count, start_at, seconds):
         counters[client_index] += 1
         key = b"log/%d/%03d/%09d" % (seed, client_index, counters[client_index])
         return 0, connections[client_index].put(key, records.tobytes())
+
+    return await _run_closed_loop(send_request, seed, client_count, start_at, seconds)
+
+
+async def saturate_bare_servers(addresses, seed, client_count, start_at, seconds):
+    connect = partial(asyncio.get_running_loop().create_connection, BareClientConnection)
+    connections = [
+        (await connect(*addresses[(seed + index) % len(addresses)]))[1]
+        for index in range(client_count)
+    ]
+
+    def send_request(client_index, records):
+        return 0, connections[client_index].send_request(records.tobytes())
 
     return await _run_closed_loop(send_request, seed, client_count, start_at, seconds)
 
