@@ -61,6 +61,17 @@ def get_words(_context: Any, array: Any) -> Any:
 
 
 @_intrinsic
+def get_words_at(_context: Any, _memory_address: Any) -> Any:
+    """Like `get_words`, for the `ctypes.data` of an array."""
+    words = cast(Any, types).CPointer(types.int64)
+
+    def generate(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        return builder.inttoptr(arguments[0], context.get_value_type(words))
+
+    return words(types.int64), generate
+
+
+@_intrinsic
 def prefetch_word(_context: Any, words: Any, _index: Any) -> Any:
     """Start loading `words[index]` into the processor's cache."""
 

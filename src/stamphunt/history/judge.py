@@ -18,7 +18,7 @@ from stamphunt.history.judge_types import (
     Violation,
     concatenate_states,
 )
-from stamphunt.history.rule import cache, checkpoint, dispatch, prefill, versions
+from stamphunt.history.rule import batch, cache, checkpoint, dispatch, prefill, versions
 from stamphunt.history.rule import heap as h
 from stamphunt.history.rule.classifier import Classifier, Subject
 from stamphunt.history.rule.state import JudgeState
@@ -57,7 +57,7 @@ class Judge:
         self._state = JudgeState(consistency == "linearizable", directory, cache_blocks)
         self._classifier = Classifier(layout, self._state)
         self._held_records = np.zeros(0, RECORD_DTYPE)  # a record and a part of its payload
-        self._addresses = np.empty(dispatch.MAX_RECORD_BLOCKS, np.int64)
+        self._batch = batch.create_batch()
 
     @classmethod
     def restore(
@@ -131,9 +131,9 @@ class Judge:
         addresses = np.array(addresses, np.int64)
         parts = []
         for start in range(0, len(addresses), _BATCH_SIZE):
-            batch = addresses[start : start + _BATCH_SIZE]
-            self._state.load_blocks(batch)
-            parts.append(_sort_stamps(self._state.export_states(batch)))
+            part = addresses[start : start + _BATCH_SIZE]
+            self._state.load_blocks(part, self._batch[batch.SLOTS :])
+            parts.append(_sort_stamps(self._state.export_states(part)))
         return parts[0] if len(parts) == 1 else concatenate_states(parts)
 
     def scan(
@@ -196,18 +196,18 @@ class Judge:
     def _apply_batch(self, records: RecordArray, position: int, events: list[Event]) -> int:
         """Apply a prefix of `records`, and return its length."""
         state = self._state
-        words = dispatch.view_words(records[:_BATCH_SIZE])
-        record_count, block_count = dispatch.collect_addresses(words, self._addresses)
+        words = batch.view_words(records[:_BATCH_SIZE])
+        record_count, block_count = batch.collect_blocks(words, self._batch)
         if record_count == 0:
             record_count = prefill.count_leading_prefills(records[:_BATCH_SIZE])
             self._apply_prefills(records[:record_count], position, events)
             return record_count
-        state.load_blocks(self._addresses[:block_count])
+        state.load_blocks(self._batch[batch.ADDRESSES :][:block_count], self._batch[batch.SLOTS :])
         state.reserve_nodes(record_count, block_count)
         words = words[:record_count]
         cursor = np.zeros(dispatch.CURSOR_SIZE, np.int64)
         while reason := dispatch.apply_records(
-            state.heap, state.slots, state.dirty, words, position, cursor
+            state.heap, state.slots, state.dirty, words, self._batch, position, cursor
         ):
             event = self._handle_stop(reason, records, cursor)
             if event is not None:

@@ -12,7 +12,9 @@ from pathlib import Path
 
 import xxhash
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+# Version 1 differs only in that its manifests have no exclusive operations.
+_READABLE_VERSIONS = (1, FORMAT_VERSION)
 _MAGIC = b"SHJUDGE\0"
 _HEADER = struct.Struct("<8sQQQ")  # magic, format version, body length, XXH3-64 of the body
 
@@ -36,10 +38,10 @@ def get_body(contents: memoryview) -> memoryview:
 
 def verify_contents(path: Path, contents: memoryview) -> None:
     magic, version, length, checksum = _HEADER.unpack_from(contents)
-    if magic != _MAGIC or version != FORMAT_VERSION:
+    if magic != _MAGIC or version not in _READABLE_VERSIONS:
         raise CorruptFileError(
             f"{path} has magic={magic!r} and format_version={version}, "
-            f"expected {_MAGIC!r} and {FORMAT_VERSION}"
+            f"expected {_MAGIC!r} and one of {_READABLE_VERSIONS}"
         )
     body = get_body(contents)
     if length != len(body) or checksum != xxhash.xxh3_64_intdigest(body):

@@ -1,10 +1,26 @@
 """Search and merge rows of int64 columns that are sorted by their first column, the key."""
 
-from stamphunt.history.jit import Words, get_words, hash_word, kernel, subroutine
+from stamphunt.history.jit import (
+    Words,
+    get_words,
+    get_words_at,
+    hash_word,
+    kernel,
+    prefetch_word,
+    subroutine,
+)
 from stamphunt.model.arrays import Int64Array
 
 PAGE_ROWS = 128
 _NO_KEY = (1 << 63) - 1
+_PREFETCH_DISTANCE = 32
+_GROUP_SIZE = 256  # keys that are searched together; their rows must stay in the processor's cache
+_WORD_BYTES = 8
+SCRATCH_WORDS = 3 * _GROUP_SIZE
+
+# Columns of a table of segments. The first two are memory addresses.
+_ROWS, _SUMMARY, _ROW_COUNT, _SUMMARY_SIZE, _FIRST_KEY, _LAST_KEY = range(6)
+TABLE_WIDTH = 6
 
 
 @subroutine
@@ -43,11 +59,13 @@ def _search_together(
     """
     while span > 1:
         half = span >> 1
-        for index in range(count):
-            probe = lows[index] + half
-            probe = probe if probe < size else size - 1
-            lows[index] += (probe - lows[index]) * (words[probe * stride] < keys[index])
         span -= half
+        for index in range(count):
+            low = lows[index]
+            probe = min(low + half, size - 1)
+            low += (probe - low) & -(words[probe * stride] < keys[index])
+            lows[index] = low
+            prefetch_word(words, (low + (span >> 1)) * stride)
 
 
 @kernel
@@ -64,55 +82,79 @@ def summarize_rows(row_array: Int64Array, summary_array: Int64Array) -> None:
             summary[page] = key
         if last > summary[page_count + page]:
             summary[page_count + page] = last
+        if index + _PREFETCH_DISTANCE < row_count:
+            hashed = hash_word(rows[(index + _PREFETCH_DISTANCE) * width])
+            prefetch_word(summary, 2 * page_count + _get_filter_index(hashed, filter_size))
         hashed = hash_word(key)
         summary[2 * page_count + _get_filter_index(hashed, filter_size)] |= _get_filter_bits(hashed)
 
 
+@subroutine
+def _filter_keys(
+    bloom: Words, bloom_size: int, hashes: Words, start: int, end: int, sources: Words
+) -> tuple[int, int]:
+    """Store in `sources` a group of indexes from `start` on whose keys may be in the segment.
+
+    Return the next `start`, and the size of the group. A negative hash excludes its key.
+    """
+    for index in range(start, min(start + _PREFETCH_DISTANCE, end)):
+        prefetch_word(bloom, _get_filter_index(hashes[index], bloom_size))
+    count = 0
+    while start < end and count < _GROUP_SIZE:
+        ahead = hashes[min(start + _PREFETCH_DISTANCE, end - 1)]
+        prefetch_word(bloom, _get_filter_index(ahead, bloom_size))
+        hashed = hashes[start]
+        word = bloom[_get_filter_index(hashed, bloom_size)]
+        sources[count] = start
+        count += (_get_filter_bits(hashed) & ~word | hashed >> 63) == 0
+        start += 1
+    return start, count
+
+
 @kernel
 def find_rows(
-    row_array: Int64Array,
-    summary_array: Int64Array,
-    key_array: Int64Array,
-    found_array: Int64Array,
-    scratch: Int64Array,
-    output_array: Int64Array,
+    table_array: Int64Array, key_array: Int64Array, scratch: Int64Array, output_array: Int64Array
 ) -> int:
-    """Copy the rows of each key whose entry in `found_array` is 0, and set it to 1 if it has any.
+    """Copy the rows of each sorted key from the first segment of the table that has any.
 
-    Return the row count. If that exceeds `len(output_array)`, nothing was changed. `scratch` has
-    three rows that are at least as long as `key_array`.
+    Return the row count. If that exceeds `len(output_array)`, the rest was not stored. `scratch`
+    has SCRATCH_WORDS more words than `key_array`.
     """
-    rows, summary, output = get_words(row_array), get_words(summary_array), get_words(output_array)
-    keys, found = get_words(key_array), get_words(found_array)
-    candidates, lows, sources = get_words(scratch[0]), get_words(scratch[1]), get_words(scratch[2])
-    row_count, width = row_array.shape
-    page_count = (row_count + PAGE_ROWS - 1) // PAGE_ROWS
-    filter_size = len(summary_array) - 2 * page_count
-    count = 0
-    for index in range(len(key_array)):
-        hashed = hash_word(keys[index])
-        word = summary[2 * page_count + _get_filter_index(hashed, filter_size)]
-        candidates[count], lows[count], sources[count] = keys[index], 0, index
-        count += (_get_filter_bits(hashed) & ~word | found[index]) == 0
-    _search_together(summary, 1, page_count, page_count, candidates, lows, count)
-    for index in range(count):
-        lows[index] *= PAGE_ROWS
-    _search_together(rows, width, row_count, PAGE_ROWS, candidates, lows, count)
-
+    table, keys, output = get_words(table_array), get_words(key_array), get_words(output_array)
+    candidates, lows = get_words(scratch), get_words(scratch[_GROUP_SIZE:])
+    sources, hashes = get_words(scratch[2 * _GROUP_SIZE :]), get_words(scratch[SCRATCH_WORDS:])
+    key_count, (capacity, width) = len(key_array), output_array.shape
+    for index in range(key_count):
+        hashes[index] = hash_word(keys[index])
     total = 0
-    for index in range(count):
-        row = lows[index] + (rows[lows[index] * width] < candidates[index])
-        lows[index] = 0
-        while row < row_count and rows[row * width] == candidates[index]:
-            if total < len(output_array):
-                for column in range(width):
-                    output[total * width + column] = rows[row * width + column]
-            lows[index] = 1
-            total += 1
-            row += 1
-    if total <= len(output_array):
-        for index in range(count):
-            found[sources[index]] = lows[index]
+    for entry in range(0, table_array.size, TABLE_WIDTH):
+        rows, summary = get_words_at(table[entry + _ROWS]), get_words_at(table[entry + _SUMMARY])
+        row_count = table[entry + _ROW_COUNT]
+        page_count = (row_count + PAGE_ROWS - 1) // PAGE_ROWS
+        bloom = get_words_at(table[entry + _SUMMARY] + 2 * page_count * _WORD_BYTES)
+        bloom_size = table[entry + _SUMMARY_SIZE] - 2 * page_count
+        start = _find_lower_bound(keys, 1, 0, key_count, table[entry + _FIRST_KEY])
+        end = _find_lower_bound(keys, 1, start, key_count, table[entry + _LAST_KEY] + 1)
+        while start < end:
+            start, count = _filter_keys(bloom, bloom_size, hashes, start, end, sources)
+            for index in range(count):
+                candidates[index], lows[index] = keys[sources[index]], 0
+            _search_together(summary, 1, page_count, page_count, candidates, lows, count)
+            for index in range(count):
+                lows[index] *= PAGE_ROWS
+                prefetch_word(rows, (lows[index] + PAGE_ROWS // 2) * width)
+            _search_together(rows, width, row_count, PAGE_ROWS, candidates, lows, count)
+            for index in range(count):
+                prefetch_word(rows, (lows[index] + 2) * width)
+            for index in range(count):
+                row = lows[index] + (rows[lows[index] * width] < candidates[index])
+                while row < row_count and rows[row * width] == candidates[index]:
+                    if total < capacity:
+                        for column in range(width):
+                            output[total * width + column] = rows[row * width + column]
+                    hashes[sources[index]] = -1
+                    total += 1
+                    row += 1
     return total
 
 

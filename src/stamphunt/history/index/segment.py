@@ -55,6 +55,11 @@ class Segment:
             self.rows, self.summary = _split_body(self._file[1])
         return self._file[0]
 
+    def get_table_entry(self) -> tuple[int, ...]:
+        """Return its row in a table for `kernels.find_rows`. `save` moves the arrays."""
+        addresses = self.rows.ctypes.data, self.summary.ctypes.data
+        return *addresses, len(self.rows), len(self.summary), self.first_key, self.last_key
+
     def verify(self) -> None:
         if self._file is not None:
             verify_contents(*self._file)

@@ -100,6 +100,7 @@ class SortedIndex:
         self._width = width
         self._runs: list[_Run] = []  # the newest first
         self._merges: list[_Merge] = []
+        self._build_table()
 
     @property
     def run_count(self) -> int:
@@ -108,27 +109,18 @@ class SortedIndex:
     def add_rows(self, rows: Int64Array) -> None:
         """Add sorted `rows`, which replace all earlier rows with their keys."""
         if len(rows):
-            self._runs.insert(0, _Run([self._create_segment(rows)]))
-            self._start_merges()
+            self._set_runs([_Run([self._create_segment(rows)]), *self._runs])
 
     def find_rows(self, keys: Int64Array) -> Int64Array:
         """Return the rows of the sorted, distinct `keys`: grouped by key, in any order of keys."""
-        found = np.zeros(len(keys), np.int64)
-        scratch = np.empty((3, len(keys) + 1), np.int64)
-        output = np.empty((2 * len(keys), self._width), np.int64)
-        total = 0
-        for run in self._runs:
-            starts = keys.searchsorted(run.first_keys)
-            ends = keys.searchsorted(run.last_keys, "right")
-            for index in (starts < ends).nonzero()[0].tolist():
-                segment, selected = run.segments[index], slice(starts[index], ends[index])
-                arguments = segment.rows, segment.summary, keys[selected], found[selected], scratch
-                count = kernels.find_rows(*arguments, output[total:])
-                if total + count > len(output):
-                    output = np.resize(output, (2 * (total + count), self._width))
-                    kernels.find_rows(*arguments, output[total:])
-                total += count
-        return output[:total]
+        scratch = np.empty(len(keys) + kernels.SCRATCH_WORDS, np.int64)
+        capacity = 2 * len(keys)
+        while True:
+            output = np.empty((capacity, self._width), np.int64)
+            count = kernels.find_rows(self._table, keys, scratch, output)
+            if count <= capacity:
+                return output[:count]
+            capacity = count
 
     def scan_keys(
         self,
@@ -198,19 +190,32 @@ class SortedIndex:
             merge.buffered_count = 0
         if not merge.readers:
             start = self._runs.index(merge.runs[0])
-            self._runs[start : start + len(merge.runs)] = [_Run(merge.segments)]
+            end = start + len(merge.runs)
             self._merges.remove(merge)
+            self._set_runs([*self._runs[:start], _Run(merge.segments), *self._runs[end:]])
             for run in merge.runs:
                 for segment in run.segments:
                     segment.release(self._files)
-            self._start_merges()
 
     def save_runs(self) -> list[list[Path]]:
-        return [[segment.save(self._files) for segment in run.segments] for run in self._runs]
+        paths = [[segment.save(self._files) for segment in run.segments] for run in self._runs]
+        self._build_table()
+        return paths
 
     def open_runs(self, runs: list[list[Path]]) -> None:
-        self._runs = [_Run([Segment.open(path) for path in paths]) for paths in runs]
+        self._set_runs([_Run([Segment.open(path) for path in paths]) for paths in runs])
+
+    def _set_runs(self, runs: list[_Run]) -> None:
+        self._runs = runs
+        self._build_table()
         self._start_merges()
+
+    def _build_table(self) -> None:
+        """The table has memory addresses, so the arrays at them are kept alive with it."""
+        segments = [segment for run in self._runs for segment in run.segments]
+        entries = [segment.get_table_entry() for segment in segments]
+        self._table = np.array(entries, np.int64).reshape(-1, kernels.TABLE_WIDTH)
+        self._table_arrays = [(segment.rows, segment.summary) for segment in segments]
 
     def _create_segment(self, rows: Int64Array) -> Segment:
         """Return a segment that does not refer to the memory of `rows`."""

@@ -1,7 +1,7 @@
 """The block cache: an open-addressing hash table in front of the block index.
 
-A quiet block (idle, with one saved version) occupies only its slot. Any other block is active,
-and its slot names its node in the heap.
+A quiet block (idle, with one saved version) occupies only its slot, which may also name an
+exclusive operation. Any other block is active, and its slot names its node in the heap.
 
 An index row is `(address, value, changed << FLAG_BITS | flags)`. A quiet block has one row, whose
 value is the stamp. Any other idle block has one row for each of STORED_FIELDS of each version. A
@@ -27,6 +27,8 @@ FLAG_BITS = 8
 FLAG_MASK = (1 << FLAG_BITS) - 1
 ACTIVE = 256
 DIRTY = 512  # the address is in the dirty list
+EXCLUSIVE_SHIFT = 10  # the higher bits are the node of the exclusive operation, or 0
+IN_HEAP = ACTIVE | -1 << EXCLUSIVE_SHIFT
 
 ROW_WIDTH = 3
 STORED_FIELDS = (h.KEY, h.BEGIN, h.LAST_BEGIN, h.APPLIED, h.ORDERED)
@@ -52,17 +54,29 @@ def find_slot(slots: Words, address: int) -> int:
 
 
 @subroutine
-def add_slot(slots: Words, address: int) -> bool:
-    """Cache `address` as never written, and return True, unless it is cached already."""
-    slot = find_slot(slots, address)
-    if slots[slot + SLOT_KEY]:
-        return False
+def _fill_slot(slots: Words, slot: int, address: int) -> None:
+    """Cache `address` as never written."""
     slots[slot + SLOT_KEY] = address + 1
     slots[slot + SLOT_VALUE] = ZEROS
     slots[slot + SLOT_CHANGED] = h.BEFORE_ALL
     slots[slot + SLOT_FLAGS] = h.INITIAL_FLAGS
     slots[ENTRY_COUNT] += 1
-    return True
+
+
+@subroutine
+def mark_dirty(slots: Words, dirty: Words, slot: int) -> None:
+    """There is no branch, so `dirty` needs room for one address more than the cache has."""
+    flags = slots[slot + SLOT_FLAGS]
+    slots[slot + SLOT_FLAGS] = flags | DIRTY
+    dirty[slots[DIRTY_COUNT]] = slots[slot + SLOT_KEY] - 1
+    slots[DIRTY_COUNT] += flags & DIRTY == 0
+
+
+@subroutine
+def free_exclusive(heap: Words, node: int) -> None:
+    h.remove_link(heap, node + h.WRITER_LINK)
+    h.push_node(heap, h.FREE_OPERATIONS, node)
+    heap[h.NODE_COUNT] -= 1
 
 
 @subroutine
@@ -76,9 +90,8 @@ def _attach_block(heap: Words, slots: Words, slot: int) -> int:
 
 
 @subroutine
-def activate_block(heap: Words, slots: Words, address: int) -> int:
-    """Return the node of a cached block."""
-    slot = find_slot(slots, address)
+def activate_block(heap: Words, slots: Words, slot: int) -> int:
+    """Return the node of the block in `slot`."""
     value: int = slots[slot + SLOT_VALUE]
     flags = slots[slot + SLOT_FLAGS]
     if flags & ACTIVE:
@@ -89,20 +102,28 @@ def activate_block(heap: Words, slots: Words, address: int) -> int:
     versions.set_applied(heap, block, version, h.BEFORE_ALL)
     versions.set_ordered(heap, block, version, h.BEFORE_ALL)
     if flags & PREFILL_OPEN:
-        versions.begin_write(heap, block, PREFILL_STAMP, h.get_writer(heap, PREFILL_WRITER))
+        writer = h.get_writer(heap, PREFILL_WRITER)
+        versions.begin_write(heap, block, PREFILL_STAMP, heap[h.NOW], writer + h.OPEN_LIST)
+    node = flags >> EXCLUSIVE_SHIFT
+    if node:
+        key, begin = heap[node + h.KEY], heap[node + h.BEGIN]
+        if key < 0:
+            versions.begin_read(heap, block, ~key, begin, node + h.WRITER_LINK)
+        else:
+            versions.begin_write(heap, block, key, begin, node + h.WRITER_LINK)
+            heap[block + h.IS_DIRTY] = 1
+        free_exclusive(heap, node)
     return block
 
 
 @subroutine
-def store_block(heap: Words, slots: Words, dirty: Words, block: int) -> None:
+def store_block(heap: Words, slots: Words, dirty: Words, block: int, can_retire: bool) -> None:
     """Finish an update of `block`: retire versions, and free the node if the block is quiet."""
     slot = heap[block + h.SLOT]
     slots[slot + SLOT_CHANGED] = heap[block + h.CHANGED]
     if heap[block + h.IS_DIRTY] and not slots[slot + SLOT_FLAGS] & DIRTY:
-        slots[slot + SLOT_FLAGS] |= DIRTY
-        dirty[slots[DIRTY_COUNT]] = heap[block + h.ADDRESS]
-        slots[DIRTY_COUNT] += 1
-    if heap[block + h.VERSION_COUNT] > 1:
+        mark_dirty(slots, dirty, slot)
+    if can_retire and heap[block + h.VERSION_COUNT] > 1:
         versions.retire_versions(heap, block)
     if heap[block + h.VERSION_COUNT] == 1 and versions.is_block_idle(heap, block):
         version = heap[block + h.APPLIED_LIST + h.NEXT] - h.BLOCK_LINK
@@ -113,14 +134,19 @@ def store_block(heap: Words, slots: Words, dirty: Words, block: int) -> None:
 
 
 @kernel
-def add_addresses(slot_array: Int64Array, addresses: Int64Array, missing: Int64Array) -> int:
-    """Give every address a slot. Store the new ones in `missing`, and return their count."""
-    slots, source, output = get_words(slot_array), get_words(addresses), get_words(missing)
+def add_addresses(
+    slot_array: Int64Array, addresses: Int64Array, found_slots: Int64Array, missing: Int64Array
+) -> int:
+    """Store each address's slot in `found_slots`, and the new ones in `missing`; count those."""
+    slots, source = get_words(slot_array), get_words(addresses)
+    found, output = get_words(found_slots), get_words(missing)
     count = 0
     for index in range(len(addresses)):
         if index + PREFETCH_DISTANCE < len(addresses):
             prefetch_slot(slots, source[index + PREFETCH_DISTANCE])
-        if add_slot(slots, source[index]):
+        slot = found[index] = find_slot(slots, source[index])
+        if not slots[slot + SLOT_KEY]:
+            _fill_slot(slots, slot, source[index])
             output[count] = source[index]
             count += 1
     return count
@@ -132,6 +158,8 @@ def load_rows(heap_array: Int64Array, slot_array: Int64Array, row_array: Int64Ar
     heap, slots, rows = get_words(heap_array), get_words(slot_array), get_words(row_array)
     row, end = 0, len(row_array) * ROW_WIDTH
     while row < end:
+        if row + PREFETCH_DISTANCE * ROW_WIDTH < end:
+            prefetch_slot(slots, rows[row + PREFETCH_DISTANCE * ROW_WIDTH])
         address = rows[row]
         slot = find_slot(slots, address)
         slots[slot + SLOT_CHANGED] = rows[row + 2] >> FLAG_BITS
@@ -253,6 +281,10 @@ def export_states(
             if slots[slot + SLOT_FLAGS] & PREFILL_OPEN:
                 flags = WRITE_OPEN
                 count = _emit_stamp(stamps, capacity, count, PREFILL_STAMP)
+            node = slots[slot + SLOT_FLAGS] >> EXCLUSIVE_SHIFT
+            if node and heap[node + h.KEY] >= 0:
+                flags = WRITE_OPEN
+                count = _emit_stamp(stamps, capacity, count, heap[node + h.KEY])
         output[index] = slots[slot + SLOT_CHANGED]
         output[size + index] = flags
         output[2 * size + index] = count

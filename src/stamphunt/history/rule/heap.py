@@ -33,7 +33,7 @@ INITIAL_FLAGS = INITIAL | ACKNOWLEDGED | OBSERVED
     WRITERS,
     BUCKETS,
     BUCKET_MASK,
-    NODE_COUNT,  # in the hash table
+    NODE_COUNT,  # in the hash table, and exclusive operations
     BLOCK_COUNT,
     IS_LINEARIZABLE,
     IS_HISTORY_LOST,

@@ -15,12 +15,14 @@ from stamphunt.model.arrays import Int64Array
 from stamphunt.model.content import PREFILL_STAMP, ZEROS
 
 _MIN_TABLE_SIZE = 64
-_MAX_LOAD_FACTOR = 0.7
+_MAX_LOAD_FACTOR = 0.55
 _BUCKETS_PER_NODE = 8  # prefetching reaches only the first node of a bucket
 _TOMBSTONE_BATCH = 4096
 # One record can create, for each block, the block, its base version, an open prefill, a restored
 # version and the operation itself.
 _WORDS_PER_BLOCK = h.BLOCK_SIZE + 4 * h.OPERATION_SIZE
+# Closing a writer activates the block of each of its exclusive operations.
+_WORDS_PER_ACTIVATION = h.BLOCK_SIZE + 2 * h.OPERATION_SIZE
 # An idle block with several versions needs about this many times the memory of a quiet one.
 _ACTIVE_BLOCK_WEIGHT = 8
 
@@ -43,8 +45,8 @@ class JudgeState:
         self._retained_count = 0  # blocks that the last eviction had to keep
         self._tombstones = np.empty((_TOMBSTONE_BATCH, len(h.TOMBSTONE_FIELDS)), np.int64)
 
-    def load_blocks(self, addresses: Int64Array) -> None:
-        """Cache the blocks at `addresses`. They stay cached until the next call."""
+    def load_blocks(self, addresses: Int64Array, found_slots: Int64Array) -> None:
+        """Cache the blocks at `addresses`. They stay in `found_slots` until the next call."""
         evictable_count = max(
             self.slots[0, cache.ENTRY_COUNT] - self._retained_count,
             (self.heap[h.BLOCK_COUNT] - 2 * self._retained_count) * _ACTIVE_BLOCK_WEIGHT,
@@ -55,7 +57,7 @@ class JudgeState:
         if required_count > _MAX_LOAD_FACTOR * (len(self.slots) - 1):
             self._replace_slots(self.slots[1:], required_count)
         missing = np.empty(len(addresses), np.int64)
-        missing = missing[: cache.add_addresses(self.slots, addresses, missing)]
+        missing = missing[: cache.add_addresses(self.slots, addresses, found_slots, missing)]
         if len(missing) and (self.prefill_begun or self.blocks.run_count):
             missing.sort()
             if self.prefill_begun:
@@ -72,7 +74,11 @@ class JudgeState:
             if bucket_count > self.heap[h.BUCKET_MASK] + 1:
                 self._reserve_heap(bucket_count)
                 h.resize_buckets(self.heap, bucket_count)
-        self._reserve_heap((record_count + 1) * h.WRITER_SIZE + block_count * _WORDS_PER_BLOCK)
+        self._reserve_heap(
+            (record_count + 1) * h.WRITER_SIZE
+            + block_count * _WORDS_PER_BLOCK
+            + self.heap.item(h.NODE_COUNT) * _WORDS_PER_ACTIVATION
+        )
 
     def flush_blocks(self) -> None:
         """Add the dirty blocks to the index."""
@@ -99,8 +105,9 @@ class JudgeState:
         self.slots, self.dirty = slots, dirty
 
     def get_active_slots(self) -> Int64Array:
+        """Return the slots of active blocks and of exclusive operations."""
         slots = self.slots[1:]
-        active: Int64Array = slots[np.flatnonzero(slots[:, cache.SLOT_FLAGS] & cache.ACTIVE)]
+        active: Int64Array = slots[np.flatnonzero(slots[:, cache.SLOT_FLAGS] & cache.IN_HEAP)]
         return active
 
     def restore_memory(self, heap: Int64Array, active_slots: Int64Array) -> None:

@@ -99,9 +99,14 @@ def mark_changed(heap: Words, block: int) -> None:
 
 
 @subroutine
+def count_flags(heap: Words, old_flags: int, new_flags: int) -> None:
+    heap[h.FLAG_COUNTS + old_flags] -= 1
+    heap[h.FLAG_COUNTS + new_flags] += 1
+
+
+@subroutine
 def _set_flags(heap: Words, version: int, flags: int) -> None:
-    heap[h.FLAG_COUNTS + heap[version + h.FLAGS]] -= 1
-    heap[h.FLAG_COUNTS + flags] += 1
+    count_flags(heap, heap[version + h.FLAGS], flags)
     heap[version + h.FLAGS] = flags
 
 
@@ -273,12 +278,12 @@ def retire_versions(heap: Words, block: int) -> None:
 
 
 @subroutine
-def begin_write(heap: Words, block: int, stamp: int, writer: int) -> int:
-    version = create_version(heap, block, stamp, h.OPEN, heap[h.NOW])
+def begin_write(heap: Words, block: int, stamp: int, begin: int, writer_link: int) -> None:
+    """The write is inserted before `writer_link` in its writer's OPEN_LIST."""
+    version = create_version(heap, block, stamp, h.OPEN, begin)
     heap[h.FLAG_COUNTS + h.OPEN] += 1
     heap[block + h.OPEN_COUNT] += 1
-    h.insert_before(heap, writer + h.OPEN_LIST, version + h.WRITER_LINK)
-    return version
+    h.insert_before(heap, writer_link, version + h.WRITER_LINK)
 
 
 @subroutine
@@ -352,12 +357,11 @@ def refuse_write(heap: Words, block: int, version: int) -> None:
 
 
 @subroutine
-def begin_read(heap: Words, block: int, operation: int, writer: int) -> int:
-    read = _create_operation(heap, block, ~operation, heap[h.NOW])
+def begin_read(heap: Words, block: int, operation: int, begin: int, writer_link: int) -> None:
+    read = _create_operation(heap, block, ~operation, begin)
     heap[read + h.READ_FLOOR] = heap[block + h.FLOOR]
     h.insert_before(heap, block + h.READ_LIST, read + h.BLOCK_LINK)
-    h.insert_before(heap, writer + h.OPEN_LIST, read + h.WRITER_LINK)
-    return read
+    h.insert_before(heap, writer_link, read + h.WRITER_LINK)
 
 
 @subroutine
