@@ -33,7 +33,8 @@ def assert_history_is_complete(rig):
     assert journal.get_blocks(RecordKind.WRITE_INTENT) == writes
     assert journal.get_blocks(RecordKind.WRITE_ACKNOWLEDGED) == writes
     assert journal.get_blocks(RecordKind.READ_RESULT) == reads
-    assert not journal.get_records(RecordKind.WRITE_ACKNOWLEDGED)["content"].any()
+    for field in ("content", "flags"):
+        assert not journal.get_records(RecordKind.WRITE_ACKNOWLEDGED)[field].any()
     for shard in range(layout.shard_count):
         last_numbers = Counter()
         for address, _, operation, number, count, _, _ in journal.get_log(shard).tolist():
@@ -56,6 +57,7 @@ def assert_history_is_complete(rig):
         {"read_fraction": 1.0},
         {"host_count": 1, "write_blocks": (20, 50), "block_writes_per_second": 20_000},
         {"file_count": 1, "file_size": 512},
+        {"file_size": 1 << 40},
     ],
     ids=str,
 )

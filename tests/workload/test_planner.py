@@ -11,9 +11,9 @@ from stamphunt.workload.fault_policy import FaultPolicy
 from stamphunt.workload.hints import HintQueue
 from stamphunt.workload.messages import LoadControl
 from stamphunt.workload.mix import compute_mix
-from stamphunt.workload.pacing import MAX_BACKLOG_SECONDS, ArrivalSchedule
+from stamphunt.workload.pacing import MAX_BACKLOG_SECONDS, ArrivalSchedule, WriteLookahead
 from stamphunt.workload.planner import Planner
-from stamphunt.workload.requests import ADDRESS, KIND, OFFSET, READ
+from stamphunt.workload.requests import ADDRESS, IS_RARE, KIND, OFFSET, READ
 from tests.support.nodes import create_spec
 from tests.support.workload import PLACEMENT, ScriptedTimeline, create_scenario
 
@@ -107,6 +107,38 @@ def test_quarantined_block_is_not_written_and_the_skew_stays():
     writes = plan_writes(scenario, quarantined=[hottest + 3])
     assert hottest + 3 not in get_blocks(*writes)
     assert count_hottest_block(*writes)[1] == pytest.approx(write_count, rel=0.05)
+
+
+def test_preview_returns_the_writes_that_are_planned_later():
+    scenario = create_scenario(file_size=32 << 20)
+    control = {"steering_salts": {1: [99]}, "full_sets": [0]}
+    planner = Planner(scenario, create_spec([], scenario).layout, 2)
+    planner.apply_control(LoadControl(files=(0, 3), **control), PLACEMENT)
+    expected = list(zip(*plan_writes(scenario, **control), strict=True))
+    assert planner.preview_writes(100, 500) == expected[100:600]
+
+
+@pytest.mark.parametrize(("checks_per_second", "expected_share"), [(50, 1), (5, 0.25)])
+def test_lookahead_announces_writes_once_and_early(checks_per_second, expected_share):
+    lookahead, announced = WriteLookahead(20, checks_per_second, 0.1), []
+    for write_count in range(0, 3000, 3):
+        if write_count >= lookahead.due_count:
+            start, count = lookahead.take_range(write_count)
+            assert start >= write_count + 10 or not announced
+            announced += range(start, start + count)
+    assert len(set(announced)) == len(announced) == pytest.approx(3000 * expected_share, rel=0.01)
+
+
+@pytest.mark.parametrize("rate", [0, 2000])
+def test_rare_writes_are_not_repeated_soon(rate):
+    scenario = create_scenario(file_size=1 << 40, write_blocks=(1, 1), block_writes_per_second=rate)
+    planner = Planner(scenario, create_spec([], scenario).layout, 2)
+    planner.apply_control(LoadControl(files=(0, 3)), PLACEMENT)
+    table, count = planner.plan_requests(40_000, 0.0, 1 << 20, 1 << 20)[:2]
+    writes = table[:, :count][:, table[KIND, :count] != READ]
+    rare = writes[ADDRESS, writes[IS_RARE] != 0]
+    assert len(rare) / writes.shape[1] == pytest.approx(0.55 if rate else 0, rel=0.15)
+    assert len(set(rare)) >= 0.995 * len(rare)
 
 
 def test_full_disk_sends_writes_to_holes_of_its_replica_set():

@@ -1,5 +1,6 @@
 """Spot checks, from a relay through the scanners and the coordinator to every client's planner."""
 
+import asyncio
 import contextlib
 from collections import Counter
 from dataclasses import dataclass
@@ -8,7 +9,10 @@ import pytest
 
 from stamphunt.model.layout import make_address
 from stamphunt.model.records import RecordKind
-from stamphunt.workload import spot_checks
+from stamphunt.transport.network import Network
+from stamphunt.workload import check_routing
+from stamphunt.workload.batcher import Batcher
+from stamphunt.workload.relay import Relay
 from tests.support.workload import PLACEMENT, run_load
 
 BLOCK_SIZE = 512
@@ -70,8 +74,60 @@ async def test_no_host_writes_a_block_until_its_replicas_agree(tmp_path, wrong_b
         await wait_for_more_writes(rig, address, 3)
 
 
+async def test_damage_at_rest_is_quarantined_before_a_write_erases_it(tmp_path):
+    def erase_damage(call):
+        if call.is_write:
+            erased.update(address for address in call.addresses if overrides.pop(address, None))
+        call.finish()
+
+    erased = set()
+    workload = {"zipf_exponent": 0.0, "write_blocks": (1, 1), "spot_checks_per_second": 1000}
+    async with run_checked_load(tmp_path, **workload) as (rig, _, _):
+        overrides = rig.open_replica(0).overrides
+        overrides.update({make_address(0, block): b"x" * BLOCK_SIZE for block in range(0, 512, 16)})
+        rig.store.handle_call = erase_damage
+        await rig.wait_until(
+            lambda: len(erased) > 24 or sum(is_quarantined(rig, a) for a in overrides) >= 8
+        )
+        assert len(erased) <= 24
+
+
+async def test_rare_writes_are_not_checked(tmp_path):
+    async with run_checked_load(tmp_path, file_size=1 << 40, zipf_exponent=0.0) as (rig, _, _):
+        await rig.wait_for_calls(100)
+        assert [relay.spot_checker.check_count for relay in rig.relays.values()] == [0, 0]
+
+
+async def test_load_waits_for_the_connections_of_the_relays(tmp_path, monkeypatch):
+    async def connect_slowly(network, name):
+        if name.startswith("scanner"):
+            await asyncio.sleep(0.5)
+            attempted.add(name)
+        return await connect(network, name)
+
+    async def find_leaders():
+        await asyncio.sleep(1)
+        attempted.add("journal")
+
+    attempted, connect, run = set(), Network.connect, Relay.run
+    monkeypatch.setattr(Network, "connect", connect_slowly)
+    monkeypatch.setattr(Relay, "run", lambda relay: run(relay, find_leaders()))
+    async with run_load(tmp_path) as rig:
+        assert attempted == {"journal", *rig.scanners}
+
+
+async def test_batch_is_sent_at_the_earliest_deadline_of_its_key():
+    sent = asyncio.Queue()
+    batcher = Batcher(lambda key, items: sent.put_nowait((key, items)))
+    for key, item, max_wait_seconds in ("a", 1, 600), ("b", 2, 600), ("a", 3, 0), ("a", 4, 600):
+        batcher.add_item(key, item, max_wait_seconds)
+    assert await asyncio.wait_for(sent.get(), 60) == ("a", [1, 3, 4])
+    assert sent.empty()
+    batcher.close()
+
+
 async def test_only_the_owner_of_a_replica_set_checks_it(tmp_path, monkeypatch):
-    monkeypatch.setattr(spot_checks, "_MAX_DIRECT_SERVERS", 0)
+    monkeypatch.setattr(check_routing, "_MAX_DIRECT_SERVERS", 0)
     async with run_checked_load(tmp_path) as (rig, address, overrides):
         owner = rig.relays[f"relay-{PLACEMENT.replica_sets.index(PLACEMENT.get_servers(address))}"]
         overrides[address] = b"x" * BLOCK_SIZE
@@ -84,9 +140,9 @@ async def test_only_the_owner_of_a_replica_set_checks_it(tmp_path, monkeypatch):
 def test_two_hops_reach_any_owner_through_few_peers(host_count):
     hosts = range(host_count)
     for host in hosts:
-        hops = [spot_checks.get_next_hop(host, owner, host_count) for owner in hosts]
+        hops = [check_routing.get_next_hop(host, owner, host_count) for owner in hosts]
         assert len(set(hops) - {host}) <= 30
-        assert [spot_checks.get_next_hop(hops[i], i, host_count) for i in hosts] == list(hosts)
+        assert [check_routing.get_next_hop(hops[i], i, host_count) for i in hosts] == list(hosts)
 
 
 async def test_server_with_a_fault_may_miss_writes(tmp_path):

@@ -27,6 +27,9 @@ class Placement(Struct, frozen=True, eq=False):
         units = compute_unit(addresses, self.unit_blocks, self.units_per_file)
         return self.table[units % len(self.table)]
 
-    def get_servers(self, address: int) -> list[int]:
+    def get_set_index(self, address: int) -> int:
         unit = compute_unit(address, self.unit_blocks, self.units_per_file)
-        return self.replica_sets[int(self.table[unit % len(self.table)])]
+        return int(self.table[unit % len(self.table)])
+
+    def get_servers(self, address: int) -> list[int]:
+        return self.replica_sets[self.get_set_index(address)]

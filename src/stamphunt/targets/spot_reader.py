@@ -24,9 +24,11 @@ from stamphunt.transport.method import Method
 
 _MAX_QUEUED_READS = 64
 
-# From (address, block count) to content IDs. The reply is empty if the range cannot be read.
-READ_CACHED: Method[tuple[int, int], list[int]] = Method(
-    "target.read_cached", tuple[int, int], list[int]
+BlockRange = tuple[int, int]  # an address and a block count
+
+# The content IDs of each range: none for one that cannot be read. Overload empties the reply.
+READ_CACHED: Method[list[BlockRange], list[list[int]]] = Method(
+    "target.read_cached", list[BlockRange], list[list[int]]
 )
 
 
@@ -43,13 +45,13 @@ class SpotReader:
         return self._target.open_replica(self._context.index)
 
     def _handle_read(
-        self, request: tuple[int, int], _: Connection
-    ) -> list[int] | asyncio.Future[list[int]]:
+        self, ranges: list[BlockRange], _: Connection
+    ) -> list[list[int]] | asyncio.Future[list[list[int]]]:
         if self._queued_count >= _MAX_QUEUED_READS:
             return []
         self._queued_count += 1
         future = asyncio.get_running_loop().run_in_executor(
-            self._executor, self._read_contents, *request
+            self._executor, lambda: [self._read_contents(*block_range) for block_range in ranges]
         )
         future.add_done_callback(self._end_read)
         return future
@@ -71,4 +73,4 @@ class SpotReader:
         contents = np.empty(block_count, np.int64)
         buffer = np.frombuffer(bytearray(data), np.uint8)
         identify_range(buffer, layout.block_size, layout.run_id, address, contents)
-        return [int(content) for content in contents]
+        return list(contents.tolist())

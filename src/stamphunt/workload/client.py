@@ -22,10 +22,15 @@ from stamphunt.workload.messages import (
     Lease,
     LoadControl,
 )
-from stamphunt.workload.mix import compute_mix
+from stamphunt.workload.mix import compute_lookahead_rate, compute_mix
 from stamphunt.workload.operations import OperationTracker
 from stamphunt.workload.outbox import Outbox
-from stamphunt.workload.pacing import ArrivalSchedule, ConcurrencyWindow, compute_group_interval
+from stamphunt.workload.pacing import (
+    ArrivalSchedule,
+    ConcurrencyWindow,
+    WriteLookahead,
+    compute_group_interval,
+)
 from stamphunt.workload.planner import Planner
 from stamphunt.workload.requests import ANY_ADDRESS, READ
 
@@ -67,11 +72,14 @@ class _Client:
             self._fail,
         )
 
-        self._base_rate = compute_mix(workload).arrivals_per_second / workload.client_count
-        machine_count = len(set(spec.machine_indexes.get("client", [0])))
+        mix = compute_mix(workload)
+        self._base_rate = mix.arrivals_per_second / workload.client_count
+        group_interval = compute_group_interval(workload.client_count)
+        self._lookahead = WriteLookahead(
+            self._base_rate * mix.write_probability, compute_lookahead_rate(spec), group_interval
+        )
         self._schedule = ArrivalSchedule(
-            random.Random(f"{spec.scenario.seed}/{writer}/schedule"),
-            compute_group_interval(workload.client_count / machine_count),
+            random.Random(f"{spec.scenario.seed}/{writer}/schedule"), group_interval
         )
         self._max_calls = session.max_outstanding_requests
         self._max_waiting = min(max(_TOTAL_WINDOW_REQUESTS // workload.client_count, 8), 2048)
@@ -84,6 +92,7 @@ class _Client:
         self._max_blocks = max(buffer_bytes // block_size, 4 * longest_request)
 
         self._control = LoadControl()
+        self._multiplier = 0.0
         self._placement: Placement | None = None
         self._valid_at = -math.inf
         self._connected_since = math.inf
@@ -182,7 +191,8 @@ class _Client:
         try:
             self._operations.issue_confirmed_requests()
             self._start_requests(time.monotonic())
-            self._report_drain()
+            if self._control.drain_token:
+                self._report_drain()
             self._outbox.flush()
         except Exception as error:
             self._fail(error)
@@ -192,19 +202,23 @@ class _Client:
         schedule, operations = self._schedule, self._operations
         is_stale = now - self._valid_at > CONTROL_TIMEOUT_SECONDS
         multiplier = 0.0 if is_stale else self._control.rate_multiplier
-        previous_due_at = schedule.next_at
-        schedule.set_rate(self._base_rate * multiplier, now)
-        if self._timer is not None and schedule.next_at != previous_due_at:
-            self._timer.cancel()
-            self._timer = None
+        if multiplier != self._multiplier:
+            self._multiplier = multiplier
+            schedule.set_rate(self._base_rate * multiplier, now)
+            if self._timer is not None:
+                self._timer.cancel()
+                self._timer = None
         if not multiplier:
             self._follow_ups.count = 0
             return
         is_cpu_bound = now - schedule.next_at > _BEHIND_SCHEDULE_SECONDS
-        schedule.advance(now + _TIMER_RESOLUTION_SECONDS)
-        while (capacity := self._get_capacity()) > 0:
+        if schedule.due_count or schedule.next_at <= now + _TIMER_RESOLUTION_SECONDS:
+            schedule.advance(now + _TIMER_RESOLUTION_SECONDS)
+        while True:
             arrival_count = schedule.due_count if self._base_rate else self._get_window_room()
             if not (arrival_count or self._follow_ups.count):
+                break
+            if (capacity := self._get_capacity()) <= 0:
                 break
             scheduled_at = schedule.get_oldest_time(now)
             plan = self._planner.plan_requests(
@@ -218,6 +232,9 @@ class _Client:
             submission.needs_confirmation = True
             submission.hint_count += plan.hint_count
             self._requested_hint_count += plan.hint_count
+            if self._planner.write_count >= self._lookahead.due_count:
+                upcoming = self._lookahead.take_range(self._planner.write_count)
+                submission.upcoming_writes = self._planner.preview_writes(*upcoming)
             if not self._base_rate or now - scheduled_at > _BEHIND_SCHEDULE_SECONDS:
                 call_count = operations.running_count + operations.late_count
                 submission.is_checker_bound = is_cpu_bound or operations.waiting_count > call_count
@@ -242,7 +259,7 @@ class _Client:
 
     def _report_drain(self) -> None:
         token, operations = self._control.drain_token, self._operations
-        if token in (0, self._reported_drain_token):
+        if token == self._reported_drain_token:
             return
         if not (operations.waiting_count or operations.running_count):
             self._outbox.get_submission().drain_token = self._reported_drain_token = token

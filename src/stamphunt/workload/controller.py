@@ -94,8 +94,11 @@ class LoadController:
             await asyncio.sleep(_REFRESH_INTERVAL_SECONDS)
 
     async def wait_for_clients(self) -> None:
-        """Return once every client is connected to its relay."""
-        while sum(s.client_count for s in self._statuses.values()) < self._workload.client_count:
+        """Return once every client is connected to its relay, and no relay is connecting."""
+        statuses = self._statuses.values()
+        while sum(s.client_count for s in statuses) < self._workload.client_count or any(
+            status.is_connecting for status in statuses
+        ):
             await self._poll_relays()
 
     def mark_placement_stale(self) -> None:

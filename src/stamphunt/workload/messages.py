@@ -16,7 +16,9 @@ CONTROL_TIMEOUT_SECONDS = 8.0
 QUARANTINE_LEASE_SECONDS = 4.0
 MAX_QUARANTINED_BLOCKS = 1024
 
-Hint = tuple[int, int]  # the address and block count of an aimed read
+Hint = tuple[int, int]  # the address and block count of an aimed read, or of an upcoming write
+# The address, block count and stamp of a spot check. The stamp is None before the write.
+CheckRequest = tuple[int, int, int | None]
 
 
 class LoadControl(Struct, frozen=True, kw_only=True):
@@ -44,7 +46,8 @@ class Lease(Struct, frozen=True, array_like=True):
 class Submission(Struct, array_like=True, kw_only=True):
     """Records of one client, for any shards. Only a payload's owner decides its shard.
 
-    On this link, `content` of WRITE_ACKNOWLEDGED is the latency in microseconds.
+    On this link, `content` of WRITE_ACKNOWLEDGED is the latency in microseconds, and its `flags`
+    are 1 if the range is rarely written.
     """
 
     number: int  # grows by one per submission
@@ -54,6 +57,7 @@ class Submission(Struct, array_like=True, kw_only=True):
     has_outcomes: bool = False
     needs_confirmation: bool = False  # otherwise a later confirmation covers it
     hint_count: int = 0  # aimed reads that the client asks for
+    upcoming_writes: list[Hint] | None = None
     is_checker_bound: bool = False
     drain_token: int = 0
 
@@ -91,6 +95,7 @@ class RelayStatus(Struct, kw_only=True):
     host_index: int
     control_version: int  # 0 before the first reply
     client_count: int
+    is_connecting: bool  # still opening the connections that the load needs
     drain_token: int  # the token that all clients of the host have reported, or 0
     counts: LoadCounts  # since the previous status
 
@@ -117,9 +122,9 @@ CONFIRM: Method[Confirmation, None] = Method("workload.confirm", Confirmation, N
 UPDATE: Method[ControlUpdate, None] = Method("workload.update", ControlUpdate, None)
 # Relay to the next relay: ranges that were just written.
 OFFER_HINTS: Method[list[Hint], None] = Method("workload.offer_hints", list[Hint], None)
-# Relay to relay: the address, block count and stamp of a write to spot-check.
-FORWARD_CHECK: Method[tuple[int, int, int], None] = Method(
-    "workload.forward_check", tuple[int, int, int], None
+# Relay to relay: spot checks on the way to their owners.
+FORWARD_CHECKS: Method[list[CheckRequest], None] = Method(
+    "workload.forward_checks", list[CheckRequest], None
 )
 # Relay to coordinator.
 QUARANTINE: Method[QuarantineUpdate, None] = Method("workload.quarantine", QuarantineUpdate, None)

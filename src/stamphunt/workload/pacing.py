@@ -5,16 +5,17 @@ import random
 from collections import deque
 
 MAX_BACKLOG_SECONDS = 5.0
-_GROUPS_PER_MACHINE_SECOND = 2000
+_LOOKAHEAD_SECONDS = 0.5
+_GROUPS_PER_SECOND = 2000
 
 
-def compute_group_interval(clients_per_machine: float) -> float:
+def compute_group_interval(client_count: int) -> float:
     """Return the seconds of arrivals that a client starts together.
 
-    A wake-up costs far more than a request, so the wake-ups of a machine are bounded. See
+    A wake-up costs far more than a request, so the groups of all clients together are bounded. See
     journal/client-batching.md.
     """
-    return min(max(clients_per_machine / _GROUPS_PER_MACHINE_SECOND, 0.01), 1.0)
+    return min(max(client_count / _GROUPS_PER_SECOND, 0.01), 1.0)
 
 
 class ArrivalSchedule:
@@ -61,6 +62,30 @@ class ArrivalSchedule:
         self.due_count -= arrival_count
         while self._groups and (len(self._groups) - 1) * self._group_size >= self.due_count:
             self._groups.popleft()
+
+
+class WriteLookahead:
+    """Which of its future writes a client announces, so that their replicas are checked first.
+
+    Writes are numbered by arrival. Each one is announced one to two periods before it starts.
+    """
+
+    def __init__(
+        self, writes_per_second: float, checks_per_second: float, group_interval: float
+    ) -> None:
+        self._period_count = math.ceil(writes_per_second * (_LOOKAHEAD_SECONDS + group_interval))
+        self._share = min(checks_per_second / writes_per_second, 1) if writes_per_second else 0
+        self._credit = 0.0
+        self._end_index = 0
+        self.due_count = 0 if self._share else math.inf  # of started writes, for `take_range`
+
+    def take_range(self, write_count: int) -> tuple[int, int]:
+        """Return the first index and the count of the writes to announce."""
+        start = max(self._end_index, write_count)
+        self._end_index = write_count + 2 * self._period_count
+        self.due_count = write_count + self._period_count
+        count, self._credit = divmod(self._credit + self._share * (self._end_index - start), 1)
+        return start, int(count)
 
 
 class ConcurrencyWindow:

@@ -1,5 +1,6 @@
 """Chooses a client's requests: skew, ranges, reads before overwrites, steering and holes."""
 
+import math
 import random
 from typing import Any, NamedTuple
 
@@ -11,7 +12,7 @@ from stamphunt.model.arrays import Int64Array
 from stamphunt.model.layout import FILE_SHIFT, Layout
 from stamphunt.model.placement import Placement, compute_unit
 from stamphunt.model.scenario import Scenario
-from stamphunt.stamp.kernels import WordArray
+from stamphunt.stamp.kernels import WordArray, mix_word
 from stamphunt.workload.distribution import (
     compute_zipf_constants,
     draw_fraction,
@@ -20,12 +21,13 @@ from stamphunt.workload.distribution import (
     hash_to_fraction,
     permute_index,
 )
-from stamphunt.workload.messages import LoadControl
+from stamphunt.workload.messages import Hint, LoadControl
 from stamphunt.workload.mix import compute_mix
 from stamphunt.workload.requests import (
     ADDRESS,
     ANY_ADDRESS,
     FIELD_COUNT,
+    IS_RARE,
     KIND,
     OFFSET,
     READ,
@@ -42,14 +44,16 @@ _IS_FULL = MAX_STEERED_FAULTS  # the column of `set_states` after the salts
 _STEERING_ATTEMPTS = 64
 _HOLE_ATTEMPTS = 2048
 _HOLE_PROBABILITY = 0.5
+_RARE_WRITES_PER_SECOND = 0.001  # per block
 
 _INTEGER_SETTINGS = (
     "key next_sequence first_file last_file file_blocks prefill_blocks unit_blocks units_per_file "
-    "min_write_blocks max_write_blocks min_read_blocks max_read_blocks steering_blocks is_steered"
+    "min_write_blocks max_write_blocks min_read_blocks max_read_blocks steering_blocks is_steered "
+    "write_key write_count"
 )
 _FLOAT_SETTINGS = (
     "exponent first_area last_area squeeze write_probability hint_probability "
-    "read_before_write_fraction steering_fraction"
+    "read_before_write_fraction steering_fraction first_rare_rank"
 )
 _SETTINGS_DTYPE = np.dtype(
     [(name, "<i8") for name in _INTEGER_SETTINGS.split()]
@@ -72,13 +76,14 @@ class Planner:
     def __init__(self, scenario: Scenario, layout: Layout, writer: int) -> None:
         workload, mix = scenario.workload, compute_mix(scenario.workload)
         seed = random.Random(f"{scenario.seed}/{writer}").getrandbits(64)
-        self._generator = np.array([seed], np.uint64)
+        self._generator = np.array([seed, 0], np.uint64)
         self._placement_table = np.zeros(1, np.int64)
         self._set_states = np.zeros((1, _IS_FULL + 1), np.int64)
         self._quarantined = np.zeros(0, np.int64)
         self._settings = np.zeros(1, _SETTINGS_DTYPE)
         self._update_settings(
             key=random.Random(scenario.seed).getrandbits(62),
+            write_key=random.Random(seed).getrandbits(62),
             next_sequence=1,
             file_blocks=layout.file_blocks,
             prefill_blocks=layout.prefill_blocks,
@@ -95,12 +100,19 @@ class Planner:
             steering_fraction=workload.steering_fraction,
         )
         self.follow_ups = FollowUpQueue()
+        self.write_count = 0  # arrivals that were writes
+        self._writes_per_second = mix.arrivals_per_second * mix.write_probability
+        self._block_writes_per_second = workload.block_writes_per_second
 
     def apply_control(self, control: LoadControl, placement: Placement) -> None:
         first_file, last_file = control.files
         block_count = (last_file - first_file + 1) * int(self._settings["file_blocks"][0])
-        first_area, last_area, squeeze = compute_zipf_constants(
-            block_count, float(self._settings["exponent"][0])
+        exponent = float(self._settings["exponent"][0])
+        first_area, last_area, squeeze = compute_zipf_constants(block_count, exponent)
+        first_rare_rank = _compute_first_rare_rank(
+            self._writes_per_second / (last_area - first_area),
+            self._block_writes_per_second / block_count,
+            exponent,
         )
         self._update_settings(
             first_file=first_file,
@@ -108,6 +120,7 @@ class Planner:
             first_area=first_area,
             last_area=last_area,
             squeeze=squeeze,
+            first_rare_rank=first_rare_rank,
             unit_blocks=placement.unit_blocks,
             units_per_file=placement.units_per_file,
             is_steered=bool(control.full_sets or control.steering_salts or control.quarantined),
@@ -126,7 +139,7 @@ class Planner:
         follow_ups = self.follow_ups
         capacity = min(max_requests, max_blocks, follow_ups.count + arrival_count)
         table = np.zeros((FIELD_COUNT, capacity + 1), np.int64)
-        follow_ups.count, request_count, block_count, used_count, hint_count = _plan_requests(
+        follow_ups.count, self.write_count, *counts = _plan_requests(
             self._settings,
             self._generator,
             self._placement_table,
@@ -139,11 +152,37 @@ class Planner:
             max_blocks,
             table,
         )
-        return Plan(table, request_count, block_count, used_count, hint_count)
+        return Plan(table, *counts)
+
+    def preview_writes(self, start: int, count: int) -> list[Hint]:
+        """Return the ranges of `count` write arrivals from index `start`, if the control stays."""
+        rows = np.empty((count, 2), np.int64)
+        _preview_writes(
+            self._settings,
+            self._generator,
+            self._placement_table,
+            self._set_states,
+            self._quarantined,
+            start,
+            rows,
+        )
+        return [(address, block_count) for address, block_count in rows.tolist()]
 
     def _update_settings(self, **values: float) -> None:
         for name, value in values.items():
             self._settings[name] = value
+
+
+def _compute_first_rare_rank(top_rate: float, mean_rate: float, exponent: float) -> float:
+    """Rank r gets about `top_rate * r ** -exponent` writes per second, and its blocks at most
+    `mean_rate` more from the ranges of other ranks. Both are 0 if the load is unthrottled.
+    """
+    if not 0 < mean_rate < _RARE_WRITES_PER_SECOND:
+        return math.inf
+    ratio = top_rate / (_RARE_WRITES_PER_SECOND - mean_rate)
+    if ratio <= 1:
+        return 0
+    return math.exp(min(math.log(ratio) / exponent, 64)) if exponent else math.inf
 
 
 @njit(cache=True)
@@ -198,8 +237,8 @@ def _draw_range(
     set_states: Int64Array,
     quarantined: Int64Array,
     kind: int,
-) -> tuple[int, int]:
-    """Return (address, block count). Writes without a read before them go to the rarer ranks."""
+) -> tuple[int, int, bool]:
+    """Return (address, block count, is rare). Writes with a read before them get the top ranks."""
     boundary = settings["read_before_write_fraction"]
     if kind == READ:
         quantiles = (0.0, 1.0)
@@ -210,13 +249,13 @@ def _draw_range(
     constants = settings["first_area"], settings["last_area"], settings["squeeze"]
     rank = draw_rank(generator, _count_blocks(settings), settings["exponent"], constants, quantiles)
     lead = draw_integer(generator, 0, count - 1)
-    address = 0
+    address, is_rare = 0, bool(rank >= settings["first_rare_rank"])
     # An avoided rank moves to its block under the next permutation. This keeps the rate and the
     # skew, and the last attempt is used in any case, so that no set of faults stops the load.
     for attempt in range(_STEERING_ATTEMPTS):
         address = _locate_range(settings, rank, attempt, lead, count)
         if kind == READ or not settings["is_steered"]:
-            return address, count
+            return address, count, is_rare
         # All ranges of a rank leave a quarantined block together, or the skew would fall.
         center, reach = _locate_range(settings, rank, attempt, 0, 1), settings["max_write_blocks"]
         if _is_quarantined(quarantined, center - reach + 1, center + reach):
@@ -234,8 +273,37 @@ def _draw_range(
                 not _is_avoided(settings, placement_table, set_states, hole, count)
                 and not _is_quarantined(quarantined, hole, hole + count)
             ):
-                return hole, count
-    return address, count
+                return hole, count, is_rare
+    return address, count, is_rare
+
+
+@njit(cache=True)
+def _begin_write(settings: np.void, write_generator: WordArray, write_index: int) -> int:
+    """Seed the draws of a write arrival with its index, so that they can be made in advance.
+
+    Return the kind of its first request.
+    """
+    write_generator[0] = mix_word(np.uint64(settings["write_key"] + write_index))
+    is_aimed = draw_fraction(write_generator) < settings["read_before_write_fraction"]
+    return READ_BEFORE_WRITE if is_aimed else WRITE
+
+
+@njit(cache=True)
+def _preview_writes(
+    settings_array: NDArray[np.void],
+    generators: WordArray,
+    placement_table: Int64Array,
+    set_states: Int64Array,
+    quarantined: Int64Array,
+    start: int,
+    rows: Int64Array,
+) -> None:
+    settings, generator = settings_array[0], generators[1:]
+    for index in range(len(rows)):
+        kind = _begin_write(settings, generator, start + index)
+        rows[index, 0], rows[index, 1], _ = _draw_range(
+            settings, generator, placement_table, set_states, quarantined, kind
+        )
 
 
 @njit(cache=True)
@@ -251,31 +319,36 @@ def _plan_requests(
     scheduled_microseconds: int,
     max_blocks: int,
     table: Int64Array,
-) -> tuple[int, int, int, int, int]:
-    """Fill `table`. Return the follow-ups that remain, and the other fields of a Plan."""
-    settings = settings_array[0]
+) -> tuple[int, int, int, int, int, int]:
+    """Fill `table`. Return the follow-ups that remain, the write count, and a Plan's counts."""
+    settings, write_generator = settings_array[0], generator[1:]
     index = total_blocks = used_follow_ups = used_arrivals = hint_count = 0
     while index < table.shape[1] - 1 and total_blocks < max_blocks:
         if used_follow_ups < follow_up_count:
             row = follow_ups[used_follow_ups]
             kind, address, block_count, scheduled = row[0], row[1], row[2], row[3]
+            is_rare = row[4] != 0
             used_follow_ups += 1
             if kind == WRITE and _is_quarantined(quarantined, address, address + block_count):
                 address = ANY_ADDRESS
         elif used_arrivals < arrival_count:
             kind, address, block_count, scheduled = READ, ANY_ADDRESS, 0, scheduled_microseconds
+            is_rare = False
             used_arrivals += 1
             choice = draw_fraction(generator)
             if choice < settings["write_probability"]:
-                is_aimed = draw_fraction(generator) < settings["read_before_write_fraction"]
-                kind = READ_BEFORE_WRITE if is_aimed else WRITE
+                kind = _begin_write(settings, write_generator, settings["write_count"])
+                settings["write_count"] += 1
+                address, block_count, is_rare = _draw_range(
+                    settings, write_generator, placement_table, set_states, quarantined, kind
+                )
             elif choice < settings["write_probability"] + settings["hint_probability"]:
                 hint_count += 1
                 continue
         else:
             break
         if address == ANY_ADDRESS:
-            address, block_count = _draw_range(
+            address, block_count, is_rare = _draw_range(
                 settings, generator, placement_table, set_states, quarantined, kind
             )
         total_blocks += block_count
@@ -284,10 +357,12 @@ def _plan_requests(
         table[SEQUENCE, index] = settings["next_sequence"] + index
         table[SERVED_BY, index] = -1
         table[KIND, index] = kind
+        table[IS_RARE, index] = is_rare
         table[SCHEDULED_MICROSECONDS, index] = scheduled
         index += 1
     settings["next_sequence"] += index
     for row_index in range(used_follow_ups, follow_up_count):
         for column in range(follow_ups.shape[1]):
             follow_ups[row_index - used_follow_ups, column] = follow_ups[row_index, column]
-    return follow_up_count - used_follow_ups, index, total_blocks, used_arrivals, hint_count
+    remaining_count, write_count = follow_up_count - used_follow_ups, settings["write_count"]
+    return remaining_count, write_count, index, total_blocks, used_arrivals, hint_count

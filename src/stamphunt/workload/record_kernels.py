@@ -19,6 +19,7 @@ from stamphunt.workload.requests import (
     ADDRESS,
     ANY_ADDRESS,
     IS_COMPLETE,
+    IS_RARE,
     KIND,
     OFFSET,
     READ_BEFORE_WRITE,
@@ -183,14 +184,18 @@ def append_outcomes(
                         run_content,
                     )
                 run_start, run_kind, run_content = offset, kind, content
-        if not is_write:
-            for record_index in range(first_record, record_count):
-                records[record_index]["flags"] = _encode_server(table[SERVED_BY, index])
+        for record_index in range(first_record, record_count):
+            record = records[record_index]
+            if not is_write:
+                record["flags"] = _encode_server(table[SERVED_BY, index])
+            elif record["kind"] == RecordKind.WRITE_ACKNOWLEDGED.value:
+                record["flags"] = table[IS_RARE, index]
         if table[KIND, index] == READ_BEFORE_WRITE and not is_late:
             # A range that could not be verified is evidence, so the write goes elsewhere.
             follow_ups[follow_up_count, 0] = WRITE
             follow_ups[follow_up_count, 1] = table[ADDRESS, index] if is_verified else ANY_ADDRESS
             follow_ups[follow_up_count, 2] = end - start
             follow_ups[follow_up_count, 3] = table[SCHEDULED_MICROSECONDS, index]
+            follow_ups[follow_up_count, 4] = table[IS_RARE, index]
             follow_up_count += 1
     return record_count, follow_up_count, invalid_count, unknown_count

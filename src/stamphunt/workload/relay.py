@@ -5,11 +5,12 @@ and it confirms a submission only after the journal has confirmed it and all ear
 """
 
 import asyncio
+import contextlib
 import itertools
 import math
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
 
@@ -50,17 +51,16 @@ _MAX_GROUP_BYTES = 1 << 20
 _SYNC_TIMEOUT_SECONDS = 3.0
 _RETRY_DELAY_SECONDS = 0.1
 _PEER_CHECK_INTERVAL_SECONDS = 0.5
+_CONNECT_SECONDS = 10.0
 
 AppendRecords = Callable[[int, RecordArray], "asyncio.Future[int]"]
 
 
 async def run_relay(context: NodeContext) -> None:
     journal = JournalClient(context)
-    search = asyncio.create_task(journal.find_leaders())
     try:
-        await Relay(context, journal.append).run()
+        await Relay(context, journal.append).run(journal.find_leaders())
     finally:
-        search.cancel()
         journal.close()
 
 
@@ -102,6 +102,8 @@ class Relay:
         self._next_relay: Connection | None = None
         self._control = RelayControl(version=0, load=LoadControl(), active_faults={})
         self._placement: Placement | None = None
+        self._has_placement = asyncio.Event()
+        self._is_connecting = True
         self._lease = Lease(-math.inf, math.inf)
         self._failure: asyncio.Future[None] = self._loop.create_future()
 
@@ -110,8 +112,10 @@ class Relay:
         context.network.register(OFFER_HINTS, lambda hints, _: self._hints.add_recent_writes(hints))
         self._register_metrics()
 
-    async def run(self) -> None:
+    async def run(self, *journal_connects: Awaitable[None]) -> None:
+        """The load waits for `journal_connects`, for a limited time."""
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._open_connections(journal_connects))
             tasks.create_task(self._synchronize_control())
             if self._context.spec.scenario.workload.host_count > 1:
                 tasks.create_task(self._connect_next_relay())
@@ -155,6 +159,8 @@ class Relay:
     def _receive_submission(self, submission: Submission, connection: Connection) -> None:
         self._received.append((self._clients_by_connection[connection], submission))
         self._received_bytes += len(submission.records)
+        if submission.upcoming_writes:
+            self.spot_checker.add_upcoming_writes(submission.upcoming_writes)
         if self._received_bytes > _MAX_GROUP_BYTES:
             self._flush_submissions()
         elif not self._is_flush_scheduled:
@@ -229,6 +235,19 @@ class Relay:
         else:
             self._next_relay.notify(OFFER_HINTS, hints)
 
+    async def _open_connections(self, journal_connects: tuple[Awaitable[None], ...]) -> None:
+        """Connect before the load, because a TLS handshake stalls both sides for milliseconds."""
+        journal = asyncio.gather(*journal_connects)
+        try:
+            await self._has_placement.wait()
+            peers = map(self._context.network.get_connection, self.spot_checker.list_peers())
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_CONNECT_SECONDS):
+                    await asyncio.gather(journal, *peers, return_exceptions=True)
+        finally:
+            journal.cancel()
+        self._is_connecting = False
+
     async def _connect_next_relay(self) -> None:
         host_count = self._context.spec.scenario.workload.host_count
         name = f"relay-{(self._context.index + 1) % host_count}"
@@ -274,6 +293,7 @@ class Relay:
             host_index=self._context.index,
             control_version=self._control.version,
             client_count=len(self._clients),
+            is_connecting=self._is_connecting,
             drain_token=token if is_drained else 0,
             counts=self._statistics.take_counts(now - oldest_at),
         )
@@ -286,6 +306,7 @@ class Relay:
         faulty_sets = itertools.chain.from_iterable(control.active_faults.values())
         self._hints.set_faulty_sets(self._placement, faulty_sets)
         self.spot_checker.apply_control(control, self._placement)
+        self._has_placement.set()
         if control.placement is not None or control.load != previous.load:
             for client in self._clients_by_connection.values():
                 self._update_client(client, control.load, control.placement)

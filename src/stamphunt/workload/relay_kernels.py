@@ -20,7 +20,7 @@ _get_bucket = njit(inline="always")(get_bucket)
 def group_by_shard(
     records: RecordArray, region_blocks: int, grouped: RecordArray, shard_ends: Int64Array
 ) -> None:
-    """Copy `records` to `grouped` with a stable counting sort, and remove their latencies.
+    """Copy `records` to `grouped` with a stable counting sort, and remove what is for the relay.
 
     A payload stays behind its owner. `shard_ends` receives the end of each shard in `grouped`.
     """
@@ -43,6 +43,7 @@ def group_by_shard(
         grouped[destination] = records[index]
         if records[index]["kind"] == RecordKind.WRITE_ACKNOWLEDGED.value:
             grouped[destination]["content"] = 0
+            grouped[destination]["flags"] = 0
 
 
 @njit(cache=True)

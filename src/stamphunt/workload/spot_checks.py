@@ -1,4 +1,6 @@
-"""A relay's spot checks: compare the replicas of a write before the next write erases the evidence.
+"""A relay's spot checks: compare the replicas of a range before a write erases the evidence.
+
+A range is checked shortly before a write, for damage at rest, and after it, for damage by it.
 
 A block whose replicas disagree is quarantined: no client writes it until they agree again. Only the
 audit can report it, after the heal window, so a wrong suspicion never causes a finding. See
@@ -9,10 +11,8 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Collection
-from typing import NamedTuple
-
-import numpy as np
+from collections.abc import Collection, Coroutine
+from typing import Any, NamedTuple
 
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.content import PREFILL_STAMP, ZEROS
@@ -21,18 +21,24 @@ from stamphunt.model.placement import Placement
 from stamphunt.model.records import RecordKind
 from stamphunt.model.run import COORDINATOR
 from stamphunt.runtime.context import NodeContext
-from stamphunt.targets.spot_reader import READ_CACHED
+from stamphunt.transport.connection import Connection
 from stamphunt.transport.method import RpcError
+from stamphunt.workload.batcher import Batcher
+from stamphunt.workload.check_routing import compute_next_hops
 from stamphunt.workload.fault_policy import get_steering_limit
 from stamphunt.workload.hints import HintQueue
 from stamphunt.workload.messages import (
-    FORWARD_CHECK,
+    FORWARD_CHECKS,
     MAX_QUARANTINED_BLOCKS,
     QUARANTINE,
     QUARANTINE_LEASE_SECONDS,
+    CheckRequest,
+    Hint,
     QuarantineUpdate,
     RelayControl,
 )
+from stamphunt.workload.mix import get_spot_check_rate
+from stamphunt.workload.replica_reads import ContentsByServer, ReplicaContents, ReplicaReads
 
 logger = logging.getLogger(__name__)
 
@@ -40,9 +46,10 @@ _CHECK_BYTES = 64 << 10  # a longer check counts as several
 _MAX_CHECK_BYTES = 1 << 20
 _MAX_TASKS = 512  # apart from those that hold a quarantine
 _CALL_TIMEOUT_SECONDS = 1.0
-# With more servers, each replica set has one owner among the relays. That bounds the connections.
-_MAX_DIRECT_SERVERS = 16
-_ROUTING_BASE = 16
+# For how long a check before a write waits for others, at each hop. Three such waits and a
+# quarantine must fit into a client's lookahead.
+_BATCH_SECONDS = 0.1
+_READS_PER_DELAY = 12
 # Of all hosts together, because every quarantine sends a control message to every client.
 _QUARANTINES_PER_SECOND = 10
 _QUARANTINE_BURST = 20
@@ -53,23 +60,12 @@ _MAX_DELAY_SECONDS = 2.0
 _DELAY_GROWTH = 1.3
 _DELAY_DECAY = 0.997
 
-ContentsByServer = dict[int, int]  # the content IDs of one block
 
-
-def get_next_hop(host_index: int, owner_index: int, host_count: int) -> int:
-    """Clear the lowest digit of the ring distance, so a relay sends to 15 peers per digit."""
-    distance = (owner_index - host_index) % host_count
-    modulus = _ROUTING_BASE
-    while distance and not distance % modulus:
-        modulus *= _ROUTING_BASE
-    return (host_index + distance % modulus) % host_count
-
-
-class _Write(NamedTuple):
+class _Check(NamedTuple):
     address: int
     block_count: int
-    stamp: int
-    delay_seconds: float  # before its first check
+    stamp: int | None  # None before the write
+    delay_seconds: float  # the store's delay when the check began
 
 
 class TokenBucket:
@@ -95,21 +91,31 @@ class TokenBucket:
 class SpotChecker:
     def __init__(self, context: NodeContext, hints: HintQueue) -> None:
         spec, workload = context.spec, context.spec.scenario.workload
-        rate = workload.spot_checks_per_second if spec.contract.replica_count > 1 else 0
+        rate = get_spot_check_rate(spec)
         self._network = context.network
         self._hints = hints
         self._host_index, self._host_count = context.index, workload.host_count
-        self._has_owners = len(spec.server_names) > _MAX_DIRECT_SERVERS
+        self._server_count = len(spec.server_names)
         self._block_size = spec.layout.block_size
         self._max_quarantine_seconds = get_steering_limit(spec.contract.heal_window)
         self._max_quarantined_count = max(MAX_QUARANTINED_BLOCKS // workload.host_count, 16)
         burst = max(rate / 4, 1) if rate else 0
-        self._samples = TokenBucket(rate, burst)  # of this host's writes
-        self._checks = TokenBucket(rate, burst)  # of the writes that this relay owns
+        self._is_enabled = rate > 0
+        # Clients limit their upcoming writes themselves.
+        self._samples = TokenBucket(rate, burst)  # of this host's acknowledged writes
+        self._checks_after = TokenBucket(rate, burst)  # of the writes that this relay owns
+        self._checks_before = TokenBucket(rate, rate)  # they arrive in batches
         self._quarantines = TokenBucket(
             _QUARANTINES_PER_SECOND / workload.host_count, _QUARANTINE_BURST
         )
         self._placement: Placement | None = None
+        self._next_hops: list[int] = []  # by replica set
+        self._forwarder: Batcher[int, CheckRequest] = Batcher(
+            lambda host_index, requests: self._start_task(
+                self._forward_checks(host_index, requests)
+            )
+        )
+        self._reads = ReplicaReads(context.network)
         self._faulty_servers: Collection[int] = ()
         self._healing_servers: Collection[int] = ()
         self._tasks: set[asyncio.Task[None]] = set()
@@ -117,97 +123,152 @@ class SpotChecker:
         self.check_count = 0
         # How long the store takes to update its replica files after an acknowledgement.
         self.delay_seconds = 0.0
-        context.network.register(FORWARD_CHECK, lambda write, _: self._route_write(*write))
+        context.network.register(FORWARD_CHECKS, self._receive_checks)
 
     def apply_control(self, control: RelayControl, placement: Placement) -> None:
-        self._placement = placement
+        if placement is not self._placement:
+            self._placement = placement
+            self._next_hops = compute_next_hops(
+                placement, self._server_count, self._host_index, self._host_count
+            )
         self._faulty_servers = control.faulty_servers
         self._healing_servers = control.healing_servers
 
+    def list_peers(self) -> set[str]:
+        """Return the processes that the checks call. They are known after `apply_control`."""
+        names: set[str] = set()
+        if self._is_enabled and self._placement is not None:
+            for hop, servers in zip(self._next_hops, self._placement.replica_sets, strict=True):
+                if hop == self._host_index:
+                    names.update(f"scanner-{server}" for server in servers)
+                else:
+                    names.add(f"relay-{hop}")
+        return names
+
+    def add_upcoming_writes(self, writes: list[Hint]) -> None:
+        if self._placement is not None:
+            for address, block_count in writes:
+                self._route_check(address, self._limit_range(address, block_count), None)
+
     def observe_records(self, records: RecordArray) -> None:
+        """Check the acknowledged writes. A rare one lasts until an audit, and needs no check."""
         if self._placement is None or not self._samples.has_tokens():
             return
-        unit_blocks = self._placement.unit_blocks
-        for index in np.flatnonzero(records["kind"] == RecordKind.WRITE_ACKNOWLEDGED.value):
-            address, _, stamp, _, count = records[index].item()[:5]
-            unit_rest = unit_blocks - (address & BLOCK_MASK) % unit_blocks
-            count = min(count, unit_rest, _MAX_CHECK_BYTES // self._block_size)
+        for index in (records["kind"] == RecordKind.WRITE_ACKNOWLEDGED.value).nonzero()[0]:
+            address, _, stamp, _, count, _, is_rare = records.item(index)
+            if is_rare:
+                continue
+            count = self._limit_range(address, count)
             if not self._samples.take_tokens(self._get_cost(count)):
                 return
-            self._route_write(address, count, stamp)
+            self._route_check(address, count, stamp)
 
     def close(self) -> None:
+        self._forwarder.close()
+        self._reads.close()
         for task in self._tasks:
             task.cancel()
+
+    def _limit_range(self, address: int, block_count: int) -> int:
+        assert self._placement is not None
+        unit_blocks = self._placement.unit_blocks
+        unit_rest = unit_blocks - (address & BLOCK_MASK) % unit_blocks
+        return min(block_count, unit_rest, _MAX_CHECK_BYTES // self._block_size)
 
     def _get_cost(self, block_count: int) -> float:
         return max(1, block_count * self._block_size / _CHECK_BYTES)
 
-    def _route_write(self, address: int, block_count: int, stamp: int) -> None:
-        """Check the write here, or pass it towards its owner. Without capacity, skip it."""
-        placement, next_hop = self._placement, self._host_index
-        if placement is None or len(self._tasks) >= _MAX_TASKS + len(self.quarantined):
+    def _receive_checks(self, requests: list[CheckRequest], _: Connection) -> None:
+        for request in requests:
+            self._route_check(*request)
+
+    def _route_check(self, address: int, block_count: int, stamp: int | None) -> None:
+        """Check the range here, or pass it towards its owner. Without capacity, skip it."""
+        if self._placement is None or len(self._tasks) >= _MAX_TASKS + len(self.quarantined):
             return
-        if self._has_owners:
-            set_index = int(placement.get_set_indexes(np.array([address]))[0])
-            owner_index = set_index * self._host_count // len(placement.replica_sets)
-            next_hop = get_next_hop(self._host_index, owner_index, self._host_count)
+        next_hop = self._next_hops[self._placement.get_set_index(address)]
+        tokens = self._checks_before if stamp is None else self._checks_after
         if next_hop != self._host_index:
-            task = asyncio.create_task(self._forward_write(next_hop, (address, block_count, stamp)))
-        elif self._checks.take_tokens(self._get_cost(block_count)):
-            task = asyncio.create_task(self._check_write(address, block_count, stamp))
-        else:
-            return
+            wait_seconds = _BATCH_SECONDS if stamp is None else 0.0
+            self._forwarder.add_item(next_hop, (address, block_count, stamp), wait_seconds)
+        elif tokens.take_tokens(self._get_cost(block_count)):
+            check = _Check(address, block_count, stamp, self.delay_seconds)
+            self._start_task(self._check_range(check))
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
-    async def _forward_write(self, host_index: int, write: tuple[int, int, int]) -> None:
+    async def _forward_checks(self, host_index: int, requests: list[CheckRequest]) -> None:
         with contextlib.suppress(RpcError):
             connection = await self._network.get_connection(f"relay-{host_index}")
-            connection.notify(FORWARD_CHECK, write)
+            connection.notify(FORWARD_CHECKS, requests)
 
-    async def _check_write(self, address: int, block_count: int, stamp: int) -> None:
-        write = _Write(address, block_count, stamp, self.delay_seconds)
-        suspects = await self._find_suspects(write) - self.quarantined
+    async def _check_range(self, check: _Check) -> None:
+        suspects = await self._find_suspects(check) - self.quarantined
         self.check_count += 1
         has_room = len(self.quarantined) < self._max_quarantined_count
         if suspects and has_room and self._quarantines.take_tokens():
             self.quarantined |= suspects
             logger.info("quarantined addresses=%s", sorted(suspects))
             try:
-                await self._hold_blocks(suspects, write)
+                await self._hold_blocks(suspects, check)
             finally:
                 self.quarantined -= suspects
 
-    async def _find_suspects(self, write: _Write) -> set[int]:
+    async def _find_suspects(self, check: _Check) -> set[int]:
         """Return the blocks with invalid bytes, or with the same disagreement in two reads."""
-        address, block_count, stamp, delay_seconds = write
-        if delay_seconds >= _MIN_INTERVAL_SECONDS:
-            await asyncio.sleep(delay_seconds)
-        self.delay_seconds *= _DELAY_DECAY
+        address, block_count, stamp, delay_seconds = check
         servers = self._get_servers(address, self._faulty_servers)
-        first = await self._read_replicas(servers, address, block_count)
+        if stamp is None:
+            first = await self._reads.read_range(servers, address, block_count, _BATCH_SECONDS)
+        else:
+            first = await self._wait_for_write(servers, check)
         if invalid := {block for block, found in first.items() if min(found.values()) < 0}:
             return invalid
         # A replica may be stale during its heal window.
-        servers = [server for server in servers if server not in self._healing_servers]
-        first = {
-            block: {server: found[server] for server in servers} for block, found in first.items()
-        }
-        self._aim_read(write, first)
+        if healthy := [server for server in servers if server not in self._healing_servers]:
+            first = {block: {s: found[s] for s in healthy} for block, found in first.items()}
+        else:
+            return set()
+        if stamp is not None:
+            self._aim_read(check, first)
         if not any(map(_is_suspect, first.values())):
             return set()
         await asyncio.sleep(max(delay_seconds, _MIN_INTERVAL_SECONDS))
-        second = await self._read_replicas(servers, address, block_count)
+        second = await self._reads.read_range(
+            healthy, address, block_count, delay_seconds / _READS_PER_DELAY
+        )
         if any(_is_complete(second[b], stamp) and _is_suspect(first[b]) for b in second):
-            self._increase_delay(write)
+            self._increase_delay(check)
         return {
             block
             for block, found in second.items()
             if min(found.values()) < 0 or (_is_suspect(found) and found == first[block])
         }
 
-    def _aim_read(self, write: _Write, contents: dict[int, ContentsByServer]) -> None:
+    async def _wait_for_write(self, servers: list[int], check: _Check) -> ReplicaContents:
+        """Read until the store's delay has passed, or a result is final.
+
+        The delay is an upper bound. A single read at its end would often come after the next write.
+        """
+        address, block_count, stamp, delay_seconds = check
+        self.delay_seconds *= _DELAY_DECAY
+        if delay_seconds < _MIN_INTERVAL_SECONDS:
+            return await self._reads.read_range(servers, address, block_count, 0.0)
+        deadline = time.monotonic() + delay_seconds
+        interval = max(delay_seconds / _READS_PER_DELAY, _MIN_INTERVAL_SECONDS)
+        while True:
+            contents = await self._reads.read_range(servers, address, block_count, interval)
+            if (
+                time.monotonic() >= deadline
+                or any(min(found.values()) < 0 for found in contents.values())
+                or all(_is_complete(found, stamp) for found in contents.values())
+            ):
+                return contents
+
+    def _aim_read(self, check: _Check, contents: ReplicaContents) -> None:
         """If no replica has a block of the write, only a client's read can prove that it is lost.
 
         Another client's stamp is more likely a later write, so it is less urgent.
@@ -215,19 +276,19 @@ class SpotChecker:
         others = [
             max(found.values())
             for found in contents.values()
-            if found and write.stamp not in found.values()
+            if found and check.stamp not in found.values()
         ]
         if others and min(others) in (ZEROS, PREFILL_STAMP):
-            self._hints.add_suspect((write.address, write.block_count))
+            self._hints.add_suspect((check.address, check.block_count))
         elif others:
-            self._hints.add_recent_writes([(write.address, write.block_count)])
+            self._hints.add_recent_writes([(check.address, check.block_count)])
 
-    def _increase_delay(self, write: _Write) -> None:
-        """The check of `write` came too early. Concurrent ones must not compound the increase."""
-        delay = write.delay_seconds * _DELAY_GROWTH + _MIN_INTERVAL_SECONDS
+    def _increase_delay(self, check: _Check) -> None:
+        """`check` came too early. Concurrent ones must not compound the increase."""
+        delay = check.delay_seconds * _DELAY_GROWTH + _MIN_INTERVAL_SECONDS
         self.delay_seconds = min(max(self.delay_seconds, delay), _MAX_DELAY_SECONDS)
 
-    async def _hold_blocks(self, suspects: set[int], write: _Write) -> None:
+    async def _hold_blocks(self, suspects: set[int], check: _Check) -> None:
         """Renew the quarantine of `suspects`, and end it for those whose replicas agree."""
         deadline = time.monotonic() + self._max_quarantine_seconds
         interval = _FIRST_RECHECK_SECONDS
@@ -240,36 +301,16 @@ class SpotChecker:
             await asyncio.sleep(interval)
             interval = min(2 * interval, QUARANTINE_LEASE_SECONDS / 4)
             first, last = update.held[0], update.held[-1]
-            found = await self._read_replicas(self._get_servers(first), first, last - first + 1)
+            servers = self._get_servers(first)
+            found = await self._reads.read_range(servers, first, last - first + 1, interval / 4)
             released = [block for block in update.held if found and not _is_suspect(found[block])]
-            if any(_is_complete(found[block], write.stamp) for block in released):
-                self._increase_delay(write)
+            if any(_is_complete(found[block], check.stamp) for block in released):
+                self._increase_delay(check)
             update = QuarantineUpdate(sorted(set(update.held) - set(released)), released)
 
     def _get_servers(self, address: int, excluded: Collection[int] = ()) -> list[int]:
         assert self._placement is not None
         return [server for server in self._placement.get_servers(address) if server not in excluded]
-
-    async def _read_replicas(
-        self, servers: list[int], address: int, block_count: int
-    ) -> dict[int, ContentsByServer]:
-        """Return the contents by address, or nothing if one of `servers` does not answer."""
-        replies = await asyncio.gather(
-            *(self._read_replica(server, address, block_count) for server in servers)
-        )
-        return {
-            block: dict(zip(servers, contents, strict=True))
-            for block, contents in enumerate(zip(*replies, strict=False), address)
-        }
-
-    async def _read_replica(self, server: int, address: int, block_count: int) -> list[int]:
-        try:
-            return await self._network.call(
-                f"scanner-{server}", READ_CACHED, (address, block_count), _CALL_TIMEOUT_SECONDS
-            )
-        except RpcError as error:
-            logger.debug("spot check of address=%d failed: %s", address, error)
-            return []
 
 
 def _is_suspect(found: ContentsByServer) -> bool:
@@ -277,5 +318,5 @@ def _is_suspect(found: ContentsByServer) -> bool:
     return len(contents) > 1 or min(contents, default=0) < 0
 
 
-def _is_complete(found: ContentsByServer, stamp: int) -> bool:
+def _is_complete(found: ContentsByServer, stamp: int | None) -> bool:
     return set(found.values()) == {stamp}

@@ -32,6 +32,7 @@ def load_kernels() -> None:
     planner = Planner(scenario, layout, writer=2)
     planner.apply_control(LoadControl(), placement)
     table = planner.plan_requests(1, 0.0, 1, 1).table
+    planner.preview_writes(0, 1)
 
     outbox = Outbox(layout, writer=2)
     outbox.add_begins(table, 0, 1)
