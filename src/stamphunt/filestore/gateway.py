@@ -36,6 +36,8 @@ _RETRY_TIMEOUT_SECONDS = 5.0  # after this, an operation that must be sent again
 _MIN_LOCATE_SECONDS = 0.05
 _MAX_LOCATE_SECONDS = 0.5
 _MAX_BATCH_OPERATIONS = 4096
+_LATENCY_MARGIN = 1.25  # a factor on the mean, for the variation between batches
+_LATENCY_SAMPLE_WEIGHT = 0.25
 _WARM_UP_SECONDS = 2.0
 _WARM_UP_SECONDS_PER_SERVER = 0.05
 
@@ -43,7 +45,7 @@ _WARM_UP_SECONDS_PER_SERVER = 0.05
 class _Entry(NamedTuple):
     operation: Operation
     session: Connection
-    deadline: float
+    retry_deadline: float
 
 
 class _Route:
@@ -58,6 +60,7 @@ class _Route:
         self._connection: Connection | None = None
         self._reply: asyncio.Future[list[Result]] | None = None
         self._has_write_error = False
+        self._mean_latency = 0.0
         self._watcher: asyncio.Task[None] | None = None
         self.queue: deque[_Entry] = deque()
         self.has_queued = asyncio.Event()
@@ -83,7 +86,10 @@ class _Route:
                 locate_seconds = min(2 * locate_seconds, _MAX_LOCATE_SECONDS)
             else:
                 locate_seconds = _MIN_LOCATE_SECONDS
-                self._suspicion_timeout.add_sample(loop.time() - sent_at)
+                latency = loop.time() - sent_at
+                self._suspicion_timeout.add_sample(latency)
+                self._mean_latency += _LATENCY_SAMPLE_WEIGHT * (latency - self._mean_latency)
+                self._shed_entries()
             if not self.queue:
                 self.has_queued.clear()
 
@@ -144,9 +150,20 @@ class _Route:
     def _expire_entries(self) -> None:
         now = time.monotonic()
         expired = []
-        while self.queue and self.queue[0].deadline < now:
+        while self.queue and self.queue[0].retry_deadline < now:
             expired.append(self.queue.popleft())
-        _complete_entries(expired, [Result(e.operation.id, Status.UNKNOWN) for e in expired])
+        _fail_entries(expired)
+
+    def _shed_entries(self) -> None:
+        """Fail the queued operations whose reply would arrive after their deadline.
+
+        Otherwise an overloaded group does only work that has timed out. An operation that finds
+        the route idle is always sent, which keeps the mean latency current.
+        """
+        reply_time = time.monotonic() + _LATENCY_MARGIN * self._mean_latency
+        if late := [entry for entry in self.queue if entry.operation.deadline < reply_time]:
+            self.queue = deque(e for e in self.queue if e.operation.deadline >= reply_time)
+            _fail_entries(late)
 
     def _start_watcher(self) -> None:
         self._watcher = asyncio.create_task(self._watch_primary())
@@ -189,6 +206,10 @@ def _complete_entries(entries: list[_Entry], results: list[Result]) -> list[_Ent
     for session, session_results in completions.items():
         session.notify(COMPLETE, session_results)
     return retries
+
+
+def _fail_entries(entries: list[_Entry]) -> None:
+    _complete_entries(entries, [Result(entry.operation.id, Status.UNKNOWN) for entry in entries])
 
 
 async def _connect_to_servers(context: NodeContext) -> None:

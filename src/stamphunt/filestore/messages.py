@@ -1,5 +1,6 @@
 """The reference store's RPC methods. Addresses are those of `model.layout`."""
 
+import math
 from enum import IntEnum
 
 from msgspec import Struct
@@ -37,6 +38,7 @@ class Operation(Struct, array_like=True, gc=False):
     block_count: int
     session_id: int
     sequence: int
+    deadline: float = math.inf  # when its client times out, on the monotonic clock of its host
     data: bytes = b""
 
 

@@ -1,6 +1,7 @@
 """The adapter of the reference store. See `docs/reference-store.md`."""
 
 import asyncio
+import math
 import time
 from pathlib import Path
 
@@ -83,5 +84,8 @@ class ReferenceTarget(Target):
         return read_injections(safe_directory)
 
     def _create_session(self, client_index: int, session_id: int) -> ReferenceSession:
-        host_index = client_index % self.context.spec.scenario.workload.host_count
-        return ReferenceSession(self.context.network, self._topology, host_index, session_id)
+        context, workload = self.context, self.context.spec.scenario.workload
+        host_index = client_index % workload.host_count
+        # The prefill and the read-back wait for every reply.
+        timeout = workload.operation_timeout if context.name.startswith("client-") else math.inf
+        return ReferenceSession(context.network, self._topology, host_index, session_id, timeout)

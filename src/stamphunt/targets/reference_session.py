@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
@@ -35,8 +36,10 @@ class ReferenceSession:
     max_outstanding_requests = 4096
 
     def __init__(
-        self, network: Network, topology: Topology, host_index: int, session_id: int
+        self, network: Network, topology: Topology, host_index: int, session_id: int, timeout: float
     ) -> None:
+        """An overloaded gateway fails the requests that it cannot answer within `timeout`."""
+        self._timeout = timeout
         self._topology = topology
         self._block_size = topology.layout.block_size
         self.session_id = session_id
@@ -55,6 +58,7 @@ class ReferenceSession:
             batch.addresses.tolist(), batch.is_write.tolist(), batch.sequences.tolist(), strict=True
         )
         operations = []
+        deadline = time.monotonic() + self._timeout
         for index, (first_address, is_write, sequence) in enumerate(requests):
             start = offsets[index]
             for address, count in topology.split_extent(first_address, offsets[index + 1] - start):
@@ -66,6 +70,7 @@ class ReferenceSession:
                     count,
                     self.session_id,
                     sequence,
+                    deadline,
                 )
                 if is_write:
                     operation.data = bytes(submission.buffer[start * size : (start + count) * size])
