@@ -24,8 +24,8 @@ from benchmarks.support.campaign_scenarios import (
     create_clean_scenario,
 )
 from benchmarks.support.campaign_summary import format_summary
-from benchmarks.support.injection_scoring import read_json_lines, score_run
-from benchmarks.support.scenarios import format_scenario, merge_settings
+from benchmarks.support.injection_scoring import score_run
+from benchmarks.support.scenarios import format_scenario, merge_settings, read_json_lines
 
 _RUN_TIMEOUT_SECONDS = 240
 _STOP_TIMEOUT_SECONDS = 20

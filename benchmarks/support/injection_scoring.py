@@ -2,7 +2,6 @@
 
 import base64
 import hashlib
-import json
 import subprocess
 import sys
 from collections import defaultdict
@@ -11,16 +10,13 @@ import msgspec
 import numpy as np
 
 from benchmarks.support.read_oracle import replay_history
+from benchmarks.support.scenarios import read_json_lines
 from stamphunt.filestore.topology import Topology, get_server_name
 from stamphunt.history.saved_shard import open_saved_run
 from stamphunt.model.layout import make_address, split_address
 from stamphunt.model.records import RecordKind
 from stamphunt.model.run import RunSpec
 from stamphunt.stamp.blocks import identify_bytes
-
-
-def read_json_lines(path):
-    return [json.loads(line) for line in path.read_text().splitlines()]
 
 
 def score_run(directory):

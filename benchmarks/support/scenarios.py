@@ -40,6 +40,10 @@ def _format_value(value):
     return json.dumps(value)
 
 
+def read_json_lines(path):
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
 def run_scenario(settings, directory: Path, *arguments):
     """Run in `directory`, which must not exist, and return the contents of verdict.json."""
     directory.parent.mkdir(parents=True, exist_ok=True)

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from tests.support.machines import requires_root
+from tests.support.namespaces import require_root
 from tests.support.runs import Run, is_alive, wait_until
 from tests.support.verdicts import (
     SERVER_FAULTS,
@@ -28,7 +28,7 @@ def create_leader_faults(action, **settings):
 def create_case(name, faults, is_real=False, **settings):
     needs_root = is_real or any(fault["action"] == "partition" for fault in faults)
     settings |= {"faults": SERVER_FAULTS + faults} | ({"disk_faults": "real"} if is_real else {})
-    return pytest.param(settings, id=name, marks=[requires_root] if needs_root else [])
+    return pytest.param(settings, needs_root, id=name)
 
 
 CASES = [
@@ -73,8 +73,10 @@ CASES = [
 
 
 @with_and_without_bug
-@pytest.mark.parametrize("settings", CASES)
-def test_verdict_is_right_despite_checker_faults(settings, has_bug, tmp_path):
+@pytest.mark.parametrize(("settings", "needs_root"), CASES)
+def test_verdict_is_right_despite_checker_faults(settings, needs_root, has_bug, tmp_path):
+    if needs_root:
+        require_root()
     with start_run(Run(tmp_path), settings, has_bug) as run:
         verdict = assert_right_verdict(run, has_bug)
     applied = [event for event in verdict["faults"] if event["planned"] and event["confirmed"]]
@@ -157,3 +159,11 @@ def test_unplanned_server_crash_enters_the_timeline(tmp_path):
         verdict = run.wait_for_verdict("pass")
     crashes = [event for event in verdict["faults"] if event["action"] == "crash"]
     assert [(event["node"], event["planned"]) for event in crashes] == [("server-3", False)]
+
+
+def test_load_that_paused_for_judge_lag_causes_a_warning(tmp_path):
+    fault = create_fault("checker", "pause", [0, 1, 2], "2s", "3s", process="judge")
+    settings = {"checker": {"max_judge_lag": "1s"}, "faults": [fault]}
+    with Run(tmp_path).start_scenario(settings) as run:
+        verdict = run.wait_for_verdict("pass")
+    assert any("the load was paused for" in warning for warning in verdict["warnings"])

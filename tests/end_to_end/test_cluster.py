@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.etcd import requires_etcd
-from tests.support.machines import Machines, requires_root
+from tests.support.machines import Machines
 from tests.support.runs import Run, find_process
 from tests.support.verdicts import (
     SERVER_FAULTS,
@@ -20,7 +20,7 @@ from tests.support.verdicts import (
     with_and_without_bug,
 )
 
-pytestmark = [requires_root, requires_etcd]
+pytestmark = requires_etcd
 
 FAKETIME_LIBRARY = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 

@@ -4,12 +4,14 @@ import os
 from random import Random
 
 import pytest
+from msgspec import structs
 
 from stamphunt.model.layout import make_address
 from stamphunt.model.scenario import MIB
 from stamphunt.targets.protocol import BlockStatus
+from stamphunt.targets.reference import ReferenceTarget
 from tests.support.filestore_cluster import StoreCluster
-from tests.support.nodes import wait_until
+from tests.support.nodes import create_context, wait_until
 
 OLD, NEW = b"o" * 4096, b"n" * 4096
 
@@ -27,6 +29,27 @@ async def test_large_request_spans_chunks_and_survives_power_loss(tmp_path, bloc
         assert (
             await cluster.read_until_successful(session, address, len(data) // block_size) == data
         )
+
+
+@pytest.mark.parametrize(("process_name", "executed_mib"), [("client-0", 1), ("bulk-1", 4)])
+async def test_gateway_sheds_only_the_queued_load_that_would_time_out(
+    tmp_path, process_name, executed_mib
+):
+    async with StoreCluster(tmp_path, file_size=4 * MIB, chunk_size=4 * MIB) as cluster:
+        scenario = cluster.spec.scenario
+        workload = structs.replace(scenario.workload, operation_timeout=1e-6)
+        spec = structs.replace(cluster.spec, scenario=structs.replace(scenario, workload=workload))
+        session = await ReferenceTarget(create_context(spec, process_name, tmp_path)).open_session(
+            0, 2
+        )
+        # Four batches of one group. The first finds the route idle, and the others queue.
+        statuses = (await cluster.execute(session, 0, 1024, NEW * 1024)).statuses.tolist()
+        count = executed_mib * 256
+        assert statuses == [BlockStatus.OK] * count + [BlockStatus.UNKNOWN] * (1024 - count)
+        reader = await cluster.target.open_session(0, 3)
+        stored = await cluster.read_until_successful(reader, 0, 1024)
+        assert stored == NEW * count + bytes(4096 * (1024 - count))
+        session.close()
 
 
 async def test_full_disk_refuses_holes_and_accepts_overwrites(tmp_path):

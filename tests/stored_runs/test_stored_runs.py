@@ -6,8 +6,9 @@ from pathlib import Path
 
 import pytest
 
+from benchmarks.support.scenarios import read_json_lines
 from stamphunt.report.files import write_reports
-from tests.support.runs import read_json_lines, run_command
+from tests.support.runs import run_command
 
 
 @pytest.mark.parametrize("name", ["format-1"])

@@ -1,19 +1,15 @@
 """A cluster of machines made of network namespaces, with a real etcd and mutual TLS."""
 
 import json
-import os
 import secrets
 import shlex
 import signal
 import subprocess
 
-import pytest
-
 from benchmarks.support.scenarios import format_scenario
 from tests.support.etcd import EtcdCluster
+from tests.support.namespaces import require_root
 from tests.support.runs import COMMAND
-
-requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and mounts need root")
 
 _HUB_ADDRESS = "192.0.2.1"
 _ROLES = [["checker", "server"]] * 3 + [["client"]] * 2
@@ -27,6 +23,7 @@ class Machines:
     """etcd and the coordinator are in the hub namespace, which has the bridge."""
 
     def __init__(self, directory, launcher_suffix=""):
+        require_root("ip")
         self.hub = f"sh{secrets.token_hex(4)}"
         self.names = [f"{self.hub}-{index}" for index in range(len(_ROLES))]
         self.hub_prefix = ["ip", "netns", "exec", self.hub]

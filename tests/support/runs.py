@@ -4,11 +4,10 @@ import json
 import subprocess
 import sys
 import time
-from pathlib import Path
 
 import psutil
 
-from benchmarks.support.scenarios import format_scenario, merge_settings
+from benchmarks.support.scenarios import format_scenario, merge_settings, read_json_lines
 
 COMMAND = [sys.executable, "-m", "stamphunt"]
 
@@ -37,10 +36,6 @@ def wait_until(predicate, timeout_seconds=180):
         assert time.monotonic() < deadline, f"{predicate} was false for {timeout_seconds} s"
         time.sleep(0.05)
     return value
-
-
-def read_json_lines(path):
-    return [json.loads(line) for line in Path(path).read_text().splitlines()]
 
 
 class Run:

@@ -6,8 +6,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+from benchmarks.support.scenarios import read_json_lines
 from tests.support.namespaces import REPOSITORY, require_root
-from tests.support.runs import read_json_lines
 
 BLOCK_SIZE = 4096
 

@@ -11,8 +11,8 @@ from pathlib import Path
 from stamphunt.cli.output import print_json, print_lines, print_message
 from stamphunt.cli.progress import show_progress
 from stamphunt.cli.scenarios import resolve_scenario
-from stamphunt.cluster.run_directory import FINDINGS_FILE, VERIFY_DIRECTORY
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.output_files import FINDINGS_FILE, VERIFY_DIRECTORY
 from stamphunt.model.scenario import Scenario
 from stamphunt.model.verdict import EXIT_CODES, Verdict
 from stamphunt.report.finding_index import index_findings

@@ -16,13 +16,14 @@ from stamphunt.cluster import protocol
 from stamphunt.cluster.entry_points import configure_logging, run_process, start_listening
 from stamphunt.cluster.machine import MachineRun
 from stamphunt.cluster.metadata_probe import MetadataProbe
-from stamphunt.cluster.processes import METADATA_PROCESS, Process, get_machine_index, list_processes
+from stamphunt.cluster.processes import Process, get_machine_index, list_processes
 from stamphunt.cluster.spawner import Spawner
 from stamphunt.cluster.supervisor import Supervisor
 from stamphunt.cluster.warmup import load_all_kernels
 from stamphunt.faults.executor import FaultExecutor
 from stamphunt.faults.host_config import HostConfig
 from stamphunt.model.roles import ROLES, Role
+from stamphunt.model.run import METADATA_PROCESS
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import Disk
 from stamphunt.targets.registry import load_adapter

@@ -19,6 +19,16 @@ from stamphunt.faults.environment import enter_fault_namespaces
 from stamphunt.faults.host_config import HostConfig, load_host_config
 from stamphunt.faults.validation import check_faults
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.output_files import (
+    CLUSTER_LINK,
+    FINDINGS_FILE,
+    METADATA_FILE,
+    SAMPLES_FILE,
+    SPEC_FILE,
+    STATUS_FILE,
+    VERDICT_FILE,
+    VERIFY_DIRECTORY,
+)
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import Scenario
 from stamphunt.model.stored_json import read_json
@@ -56,9 +66,9 @@ def run_scenario(
     if not resume:
         files.create_run_directory(directory)
         if cluster_file:
-            (directory / files.CLUSTER_LINK).symlink_to(cluster_file.absolute())
+            (directory / CLUSTER_LINK).symlink_to(cluster_file.absolute())
     with files.lock_run_directory(directory):
-        (directory / files.VERDICT_FILE).unlink(missing_ok=True)
+        (directory / VERDICT_FILE).unlink(missing_ok=True)
         return _execute_run(_prepare_machine(spec, directory, cluster, False), config, on_status)
 
 
@@ -75,23 +85,23 @@ def verify_run(
     if not _has_finished(directory):
         raise ConfigurationError(f"the run in {directory} has not finished; continue it first")
     cluster = _load_cluster_of_run(directory, cluster_file)
-    if cluster is None and not (directory / "metadata.sqlite").exists():
-        raise ConfigurationError(f"{directory} lacks metadata.sqlite, which verify needs")
+    if cluster is None and not (directory / METADATA_FILE).exists():
+        raise ConfigurationError(f"{directory} lacks {METADATA_FILE}, which verify needs")
     _check_cluster_is_free(cluster, spec)
     with files.lock_run_directory(directory):
-        shutil.rmtree(directory / files.VERIFY_DIRECTORY, ignore_errors=True)
-        (directory / files.VERIFY_DIRECTORY).mkdir()
-        files.write_json(directory / files.VERIFY_DIRECTORY / files.SPEC_FILE, spec)
+        shutil.rmtree(directory / VERIFY_DIRECTORY, ignore_errors=True)
+        (directory / VERIFY_DIRECTORY).mkdir()
+        files.write_json(directory / VERIFY_DIRECTORY / SPEC_FILE, spec)
         return _execute_run(_prepare_machine(spec, directory, cluster, True), config, on_status)
 
 
 def _has_finished(directory: Path) -> bool:
-    has_verdict = (directory / files.VERDICT_FILE).exists()
+    has_verdict = (directory / VERDICT_FILE).exists()
     return has_verdict and files.read_verdict(directory).phase == "done"
 
 
 def _load_cluster_of_run(directory: Path, cluster_file: Path | None) -> Cluster | None:
-    link = directory / files.CLUSTER_LINK
+    link = directory / CLUSTER_LINK
     if link.is_symlink():
         return load_cluster(cluster_file or link.readlink())
     if cluster_file:
@@ -124,7 +134,7 @@ def _prepare_machine(
         credentials = files.create_local_credentials(directory)
     else:
         credentials = cluster.load_credentials()
-    files.write_json(directory / files.SPEC_FILE, spec)
+    files.write_json(directory / SPEC_FILE, spec)
     return MachineRun(
         spec=spec,
         index=0,
@@ -136,11 +146,11 @@ def _prepare_machine(
 
 
 def _execute_run(run: MachineRun, config: HostConfig, on_status: StatusCallback) -> Verdict:
-    results = run.directory / files.VERIFY_DIRECTORY if run.is_verify else run.directory
-    status_path = results / files.STATUS_FILE
+    results = run.directory / VERIFY_DIRECTORY if run.is_verify else run.directory
+    status_path = results / STATUS_FILE
     if not status_path.exists():
         files.write_json(status_path, create_verdict(run.spec))
-    for name in (files.FINDINGS_FILE, files.SAMPLES_FILE):
+    for name in (FINDINGS_FILE, SAMPLES_FILE):
         (results / name).touch()
 
     async def watch_status() -> None:
@@ -161,6 +171,6 @@ def _execute_run(run: MachineRun, config: HostConfig, on_status: StatusCallback)
                 announce_run(run.cluster, run.spec, False)
     if not _has_finished(results):
         status = mark_as_stopped(read_json(status_path, Verdict))
-        files.write_json(results / files.VERDICT_FILE, status)
+        files.write_json(results / VERDICT_FILE, status)
     write_reports(results)
     return files.read_verdict(results)

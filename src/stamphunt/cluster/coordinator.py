@@ -191,6 +191,9 @@ class Coordinator:
                         is_lagging = self._watch.get_lag_seconds() > scenario.checker.max_judge_lag
                         controller.set_load(elapsed, is_lagging)
                         await asyncio.sleep(_TICK_SECONDS)
+                        if is_lagging:
+                            tick_seconds = self._get_phase_seconds("load") - elapsed
+                            self._state.paused_load_seconds += tick_seconds
                 controller.set_load(None, False)
                 await self._enter_phase("drain")
             await controller.drain(scenario.workload.operation_timeout + _DRAIN_MARGIN_SECONDS)

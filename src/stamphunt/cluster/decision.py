@@ -32,6 +32,16 @@ def describe_unconfirmed_faults(faults: Sequence[FaultEvent]) -> list[str]:
     ]
 
 
+def describe_paused_load(paused_seconds: float, load_seconds: float) -> list[str]:
+    """Warn of a load that was shorter than its duration suggests."""
+    if not paused_seconds:
+        return []
+    return [
+        f"the load was paused for {paused_seconds:.1f} of {load_seconds:.1f} s, "
+        "because the judge lag exceeded checker.max_judge_lag"
+    ]
+
+
 def describe_weak_settings(spec: RunSpec) -> list[str]:
     """Warn of legal settings under which `pass` says less than its reason suggests."""
     warnings = []

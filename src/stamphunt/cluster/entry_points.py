@@ -23,6 +23,7 @@ from stamphunt.journal.node import run_journal
 from stamphunt.metadata.remote import serve_metadata
 from stamphunt.metadata.sqlite import SqliteStore
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.output_files import METADATA_FILE
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import Disk
 from stamphunt.targets.control import serve_replica_probe, serve_target_control
@@ -123,7 +124,7 @@ async def _run_kind(run: MachineRun, process: Process, context: NodeContext, wri
             await Coordinator(context, run.is_verify).run()
             return
         case "metadata":
-            serve_metadata(context.network, SqliteStore(run.directory / "metadata.sqlite"))
+            serve_metadata(context.network, SqliteStore(run.directory / METADATA_FILE))
         case "journal":
             await run_journal(context)
         case "judge":

@@ -4,11 +4,10 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from stamphunt.cluster.cluster_file import Cluster
-from stamphunt.cluster.processes import METADATA_PROCESS
 from stamphunt.metadata.etcd import EtcdStore
 from stamphunt.metadata.remote import RemoteStore
 from stamphunt.metadata.store import MetadataStore
-from stamphunt.model.run import RunSpec
+from stamphunt.model.run import METADATA_PROCESS, RunSpec
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import Disk
 from stamphunt.transport.credentials import Credentials

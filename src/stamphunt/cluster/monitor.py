@@ -5,11 +5,12 @@ import contextlib
 from typing import NoReturn
 
 from stamphunt.cluster import protocol
-from stamphunt.cluster.processes import METADATA_PROCESS, Process, get_machine_index, list_processes
+from stamphunt.cluster.processes import Process, get_machine_index, list_processes
 from stamphunt.cluster.protocol import AgentReport, CpuUsage
 from stamphunt.faults.timeline import Timeline
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.roles import Role
+from stamphunt.model.run import METADATA_PROCESS
 from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.method import Method, Request, Response, RpcError
 

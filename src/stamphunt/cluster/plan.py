@@ -8,12 +8,12 @@ from collections import Counter
 from msgspec import structs
 
 from stamphunt.cluster.cluster_file import Cluster
-from stamphunt.cluster.processes import METADATA_PROCESS, get_machine_index, list_processes
+from stamphunt.cluster.processes import get_machine_index, list_processes
 from stamphunt.faults.validation import use_real_disk_faults
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.layout import Layout
 from stamphunt.model.roles import ROLES, Role
-from stamphunt.model.run import Endpoint, RunSpec
+from stamphunt.model.run import METADATA_PROCESS, Endpoint, RunSpec
 from stamphunt.model.scenario import Contract, Scenario
 from stamphunt.targets.registry import load_adapter
 

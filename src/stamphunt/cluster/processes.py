@@ -7,8 +7,6 @@ from stamphunt.model.roles import Role
 from stamphunt.model.run import RunSpec
 from stamphunt.targets.registry import load_adapter
 
-METADATA_PROCESS = "metadata-0"
-
 _CHECKER_KINDS: dict[Role, tuple[str, ...]] = {
     "coordinator": ("coordinator",),
     "checker": ("journal", "judge"),

@@ -12,6 +12,7 @@ from stamphunt.cluster import run_directory as files
 from stamphunt.cluster.decision import (
     Evidence,
     decide_verdict,
+    describe_paused_load,
     describe_unconfirmed_faults,
     describe_weak_settings,
     has_effect,
@@ -30,9 +31,18 @@ from stamphunt.faults.timeline import Timeline
 from stamphunt.history.ledger import FindingLedger
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.store import MetadataUnavailableError
+from stamphunt.model.output_files import (
+    FINDINGS_FILE,
+    INJECTIONS_FILE,
+    SAMPLES_FILE,
+    STATUS_FILE,
+    VERDICT_FILE,
+    VERIFY_DIRECTORY,
+)
 from stamphunt.model.verdict import Sample, Verdict
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import replace_file
+from stamphunt.targets.registry import load_adapter
 from stamphunt.workload.controller import LoadController
 
 _STATUS_INTERVAL_SECONDS = 0.5
@@ -64,7 +74,7 @@ class Publisher:
 
     def __post_init__(self) -> None:
         root = self.context.safe_directory
-        self._directory = root / files.VERIFY_DIRECTORY if self.is_verify else root
+        self._directory = root / VERIFY_DIRECTORY if self.is_verify else root
         self._template = create_verdict(self.context.spec)
         self._earlier = structs.replace(self.state)  # as saved by earlier coordinators
         self._sample: Sample | None = None
@@ -94,7 +104,7 @@ class Publisher:
                 sample.judge_lag_ms = round(self.watch.get_lag_seconds() * 1000, 3)
                 if self.state.phase == "load":
                     self._sample = sample
-                    with (self._directory / files.SAMPLES_FILE).open("ab") as stream:
+                    with (self._directory / SAMPLES_FILE).open("ab") as stream:
                         stream.write(json.encode(sample) + b"\n")
 
         async with asyncio.TaskGroup() as group:
@@ -128,15 +138,16 @@ class Publisher:
             await self.stop_timers()
         self.state.phase_begin_seconds["done"] = self._verdict_seconds or 0.0
         verdict = self._build_verdict()
-        self.ledger.write_jsonl(self._directory / files.FINDINGS_FILE)
-        if not self.is_verify and self.context.spec.scenario.target.adapter == "reference":
+        self.ledger.write_jsonl(self._directory / FINDINGS_FILE)
+        adapter = load_adapter(self.context.spec.scenario.target.adapter)
+        if adapter.logs_injections and not self.is_verify:
             injections = await self.monitor.collect_injections()
-            replace_file(self._directory / files.INJECTIONS_FILE, injections)
+            replace_file(self._directory / INJECTIONS_FILE, injections)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(10):
                 await retry_until_available(lambda: self._put_status(verdict))
-        files.write_json(self._directory / files.STATUS_FILE, verdict)
-        files.write_json(self._directory / files.VERDICT_FILE, verdict)
+        files.write_json(self._directory / STATUS_FILE, verdict)
+        files.write_json(self._directory / VERDICT_FILE, verdict)
 
     async def _write_status(self) -> None:
         written_count, next_write_time = 0, 0.0
@@ -144,10 +155,10 @@ class Publisher:
             count = len(self.ledger.findings)
             if count > written_count and time.monotonic() >= next_write_time:
                 start = time.monotonic()
-                self.ledger.write_jsonl(self._directory / files.FINDINGS_FILE)
+                self.ledger.write_jsonl(self._directory / FINDINGS_FILE)
                 written_count, next_write_time = count, start + 20 * (time.monotonic() - start)
             status = _shorten_lists(self._build_verdict())
-            files.write_json(self._directory / files.STATUS_FILE, status, durable=False)
+            files.write_json(self._directory / STATUS_FILE, status, durable=False)
             await asyncio.sleep(_STATUS_INTERVAL_SECONDS)
 
     async def _share_status(self) -> None:
@@ -193,6 +204,7 @@ class Publisher:
         fraction, seconds_left = self._get_progress(audit, timings.load_seconds)
         warnings = [
             *describe_weak_settings(spec),
+            *describe_paused_load(self.state.paused_load_seconds, timings.load_seconds),
             *self.monitor.get_warnings(),
             *describe_unconfirmed_faults(faults),
         ]

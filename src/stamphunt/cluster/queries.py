@@ -11,11 +11,12 @@ from stamphunt.cluster import protocol
 from stamphunt.cluster.announcement import read_current_run
 from stamphunt.cluster.cluster_file import load_cluster
 from stamphunt.cluster.machine import MachineRun
-from stamphunt.cluster.run_directory import CLUSTER_LINK, get_running_pid, read_spec
+from stamphunt.cluster.run_directory import get_running_pid, read_spec
 from stamphunt.cluster.status_query import mark_as_stopped
 from stamphunt.faults.environment import join_network_namespace
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.output_files import CLUSTER_LINK
 from stamphunt.model.run import COORDINATOR
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.model.verdict import Verdict

@@ -11,20 +11,12 @@ from pathlib import Path
 from msgspec import json
 
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.output_files import SPEC_FILE, STATUS_FILE, VERDICT_FILE
 from stamphunt.model.run import RunSpec
 from stamphunt.model.stored_json import read_json
 from stamphunt.model.verdict import Verdict
 from stamphunt.runtime.disk import replace_file
 from stamphunt.transport.credentials import TOKEN_FILE, Credentials
-
-SPEC_FILE = "run.json"
-STATUS_FILE = "status.json"
-VERDICT_FILE = "verdict.json"
-FINDINGS_FILE = "findings.jsonl"
-SAMPLES_FILE = "samples.jsonl"
-INJECTIONS_FILE = "injections.jsonl"
-CLUSTER_LINK = "cluster.toml"
-VERIFY_DIRECTORY = "verify"
 
 _LOCK_FILE = "lock"
 _LOCK_TIMEOUT_SECONDS = 5.0

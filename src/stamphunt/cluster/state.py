@@ -18,6 +18,7 @@ class CoordinatorState(Struct, kw_only=True):
     journal_wait_histogram: Int64Array = field(default_factory=create_histogram)
     blind_interval_histogram: Int64Array = field(default_factory=create_histogram)
     journal_wait_max_seconds: float = 0.0
+    paused_load_seconds: float = 0.0  # while the judge lag exceeded its limit
     first_placement_digest: str = ""  # of the placement at the start of the load
     has_placement_changed: bool = False
 

@@ -2,7 +2,8 @@
 
 from pathlib import Path
 
-from stamphunt.cluster.run_directory import VERDICT_FILE, get_running_pid, read_verdict
+from stamphunt.cluster.run_directory import get_running_pid, read_verdict
+from stamphunt.model.output_files import VERDICT_FILE
 from stamphunt.model.verdict import Verdict
 
 NOT_RUNNING_REASON = "the run stopped before its verdict; continue it with `stamphunt run --resume`"

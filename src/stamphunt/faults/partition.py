@@ -11,7 +11,7 @@ import socket
 from stamphunt.faults.commands import run_command
 from stamphunt.faults.protocol import FaultOrder
 from stamphunt.model.roles import Role
-from stamphunt.model.run import Endpoint, RunSpec
+from stamphunt.model.run import METADATA_PROCESS, Endpoint, RunSpec
 
 _LISTENERS: dict[Role, str] = {
     "server": "scanner",
@@ -22,7 +22,7 @@ _LISTENERS: dict[Role, str] = {
 
 
 def is_local_run(spec: RunSpec) -> bool:
-    return "metadata-0" in spec.endpoints
+    return METADATA_PROCESS in spec.endpoints
 
 
 def get_table_prefix(agent: Endpoint) -> str:

@@ -32,6 +32,7 @@ from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.explanation import BlockExplanation
 from stamphunt.model.findings import describe_unclassified
 from stamphunt.model.layout import Layout, make_address
+from stamphunt.model.output_files import VERDICT_FILE
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import Consistency
 from stamphunt.model.stored_json import read_json
@@ -211,11 +212,11 @@ def _get_recorded_verdict(
 ) -> tuple[Outcome, list[str]]:
     """The log cannot show that the audit was complete, so a pass needs the run's own pass."""
     try:
-        recorded = read_json(run_directory / "verdict.json", Verdict)
+        recorded = read_json(run_directory / VERDICT_FILE, Verdict)
     except ConfigurationError as error:
         return "inconclusive", [f"the run's own verdict is needed for a pass: {error}"]
     if int(recorded.run_id, 16) != spec.layout.run_id:
-        return "inconclusive", [f"verdict.json belongs to another run, {recorded.run_id}"]
+        return "inconclusive", [f"{VERDICT_FILE} belongs to another run, {recorded.run_id}"]
     if recorded.verdict == "pass":
         return "pass", ["every read matches the history, and the run's audit was complete"]
     reasons = [f"the run's own verdict is {recorded.verdict}: {text}" for text in recorded.reasons]

@@ -13,6 +13,7 @@ from stamphunt.journal.archive import Archive
 from stamphunt.journal.client import HistoryLostError
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.output_files import SPEC_FILE, VERDICT_FILE
 from stamphunt.model.run import RunSpec
 from stamphunt.model.stored_json import read_json
 from stamphunt.model.verdict import Verdict
@@ -52,10 +53,10 @@ class SavedShard:
 
 def open_saved_run(run_directory: Path) -> tuple[RunSpec, list[SavedShard]]:
     """Raises ConfigurationError unless the run has saved its history."""
-    spec = read_json(run_directory / "run.json", RunSpec)
+    spec = read_json(run_directory / SPEC_FILE, RunSpec)
     shards = [SavedShard(run_directory, shard) for shard in range(spec.layout.shard_count)]
     if not all(shard.checkpoint_path.exists() for shard in shards):
-        verdict_path = run_directory / "verdict.json"
+        verdict_path = run_directory / VERDICT_FILE
         is_finished = verdict_path.exists() and read_json(verdict_path, Verdict).phase == "done"
         if not is_finished or not (run_directory / HISTORY_DIRECTORY).exists():
             raise ConfigurationError(

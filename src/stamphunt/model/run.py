@@ -21,6 +21,7 @@ from stamphunt.model.scenario import Contract, Scenario
 
 FORMAT_VERSION = 1
 COORDINATOR = "coordinator-0"
+METADATA_PROCESS = "metadata-0"  # serves the SQLite store of a local run
 
 
 class Endpoint(Struct, frozen=True, array_like=True):

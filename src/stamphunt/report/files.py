@@ -4,6 +4,7 @@ from pathlib import Path
 
 from msgspec import json
 
+from stamphunt.model.output_files import FINDINGS_FILE, SAMPLES_FILE, SPEC_FILE, VERDICT_FILE
 from stamphunt.model.run import RunSpec
 from stamphunt.model.verdict import Sample, Verdict
 from stamphunt.report.finding_index import index_findings, read_json_lines
@@ -15,9 +16,9 @@ MAX_SHOWN_FINDINGS = 48
 
 
 def write_reports(directory: Path) -> None:
-    spec = json.decode((directory / "run.json").read_bytes(), type=RunSpec)
-    verdict = json.decode((directory / "verdict.json").read_bytes(), type=Verdict)
-    index = index_findings(directory / "findings.jsonl", verdict.finding_groups, MAX_SHOWN_FINDINGS)
+    spec = json.decode((directory / SPEC_FILE).read_bytes(), type=RunSpec)
+    verdict = json.decode((directory / VERDICT_FILE).read_bytes(), type=Verdict)
+    index = index_findings(directory / FINDINGS_FILE, verdict.finding_groups, MAX_SHOWN_FINDINGS)
     replace_file(directory / "junit.xml", render_junit(verdict, index.examples))
-    samples = (sample for _, sample in read_json_lines(directory / "samples.jsonl", Sample))
+    samples = (sample for _, sample in read_json_lines(directory / SAMPLES_FILE, Sample))
     replace_file(directory / "report.html", render_report(spec, verdict, index, samples).encode())

@@ -132,6 +132,7 @@ class Target(ABC):
 
     options_type: ClassVar[type[Any]]  # a msgspec Struct for the keys of [target]
     services: ClassVar[Sequence[Service]] = ()
+    logs_injections: ClassVar[bool] = False  # whether a run saves `read_injections`
 
     def __init__(self, context: NodeContext) -> None:
         self.context = context

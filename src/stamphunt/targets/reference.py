@@ -28,6 +28,7 @@ _THIRD_REPLICA_TIMEOUT_SECONDS = 20.0
 class ReferenceTarget(Target):
     options_type = ReferenceOptions
     services = (Service("server", "server", run_server), Service("gateway", "client", run_gateway))
+    logs_injections = True
 
     def __init__(self, context: NodeContext) -> None:
         super().__init__(context)

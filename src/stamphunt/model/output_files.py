@@ -1,0 +1,11 @@
+"""The names in a run's output directory."""
+
+SPEC_FILE = "run.json"
+STATUS_FILE = "status.json"
+VERDICT_FILE = "verdict.json"
+FINDINGS_FILE = "findings.jsonl"
+SAMPLES_FILE = "samples.jsonl"
+INJECTIONS_FILE = "injections.jsonl"
+METADATA_FILE = "metadata.sqlite"
+CLUSTER_LINK = "cluster.toml"
+VERIFY_DIRECTORY = "verify"
