@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
-from contextlib import closing, suppress
+from contextlib import suppress
 from functools import partial
 
 from stamphunt.filestore.messages import (
@@ -37,6 +37,17 @@ class GatewayClient:
         self._unsent: list[Operation] = []
         self._sent_ids: set[int] = set()
         network.register(COMPLETE, _dispatch_results)
+
+    async def connect(self) -> None:
+        """Return once the gateway has connected to the servers, or seems to be down.
+
+        Call it before `submit`, or not at all: `submit` connects whenever it has to.
+        """
+        self._connect_task = asyncio.create_task(self._connect())
+        await self._connect_task
+        if self._connection is not None:
+            with suppress(RpcError):
+                await self._connection.call(WAIT_UNTIL_CONNECTED, None, _WARM_UP_TIMEOUT_SECONDS)
 
     def submit(self, operations: list[Operation]) -> None:
         if self._connection is not None:
@@ -95,12 +106,3 @@ _RECEIVERS: dict[Connection, ResultCallback] = {}
 
 def _dispatch_results(results: list[Result], connection: Connection) -> None:
     _RECEIVERS[connection](results)
-
-
-async def wait_for_gateway(network: Network, gateway_name: str) -> None:
-    """Return once the gateway has connected to the servers, or seems to be down."""
-    for _ in range(_CONNECT_ATTEMPT_COUNT):
-        with suppress(RpcError), closing(await network.connect(gateway_name)) as connection:
-            await connection.call(WAIT_UNTIL_CONNECTED, None, _WARM_UP_TIMEOUT_SECONDS)
-            return
-        await asyncio.sleep(_CONNECT_RETRY_SECONDS)

@@ -1,16 +1,23 @@
 """Prometheus metrics of one process."""
 
+import threading
 from collections.abc import Callable, Iterator
+from socketserver import ThreadingTCPServer
 
-from prometheus_client import CollectorRegistry, ProcessCollector, start_http_server
+from prometheus_client import CollectorRegistry, MetricsHandler, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from stamphunt.model.run import Endpoint
 from stamphunt.transport.connection import REQUEST_COUNTS
-from stamphunt.transport.credentials import AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, Credentials
+from stamphunt.transport.credentials import Credentials
 from stamphunt.transport.network import is_loopback
 
 _Family = type[CounterMetricFamily] | type[GaugeMetricFamily]
+
+
+class _Server(ThreadingTCPServer):
+    allow_reuse_address = True
+    daemon_threads = True
 
 
 class Metrics:
@@ -38,16 +45,9 @@ class Metrics:
         registry = CollectorRegistry()
         ProcessCollector(registry=registry)
         registry.register(self)
-        if is_loopback(endpoint.host):
-            start_http_server(endpoint.port + 1, endpoint.host, registry)
-            return
-        assert credentials.directory is not None
-        start_http_server(
-            endpoint.port + 1,
-            endpoint.host,
-            registry,
-            certfile=str(credentials.directory / CERTIFICATE_FILE),
-            keyfile=str(credentials.directory / KEY_FILE),
-            client_cafile=str(credentials.directory / AUTHORITY_FILE),
-            client_auth_required=True,
-        )
+        # Not `start_http_server`: it wakes twice a second, and looks up the host's name in DNS.
+        server = _Server((endpoint.host, endpoint.port + 1), MetricsHandler.factory(registry))
+        if not is_loopback(endpoint.host):
+            context = credentials.get_tls_context(server_side=True)
+            server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, args=(None,), daemon=True).start()

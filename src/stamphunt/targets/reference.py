@@ -5,7 +5,6 @@ import math
 import time
 from pathlib import Path
 
-from stamphunt.filestore.client import wait_for_gateway
 from stamphunt.filestore.data_files import FILES_DIRECTORY
 from stamphunt.filestore.gateway import run_gateway
 from stamphunt.filestore.injector import read_injections
@@ -65,11 +64,9 @@ class ReferenceTarget(Target):
         return self._placement
 
     async def open_session(self, client_index: int, session_id: int) -> ReferenceSession:
-        spec = self.context.spec
-        if len(spec.machine_names) > 1:
-            gateway_name = f"gateway-{client_index % spec.get_node_count('client')}"
-            await wait_for_gateway(self.context.network, gateway_name)
-        return self._create_session(client_index, session_id)
+        session = self._create_session(client_index, session_id)
+        await session.connect()
+        return session
 
     def open_replica(self, server_index: int) -> ReplicaReader:
         return DirectoryReplicaReader(self.context.disk.directory / FILES_DIRECTORY)

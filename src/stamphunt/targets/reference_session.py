@@ -49,6 +49,9 @@ class ReferenceSession:
         self._pieces: dict[int, tuple[_Submission, int, int, int]] = {}
         self._fences: dict[int, asyncio.Future[bool]] = {}
 
+    async def connect(self) -> None:
+        await self._client.connect()
+
     def submit(self, batch: IoBatch, on_complete: Callable[[Int64Array], None]) -> None:
         topology, size = self._topology, self._block_size
         offsets = batch.offsets.tolist()
