@@ -1,0 +1,1 @@
+# The reference store under overload, and its cost at scale
