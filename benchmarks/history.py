@@ -57,25 +57,37 @@ class Load:
     def write_count(self):
         return self.window_count * WINDOW_WRITES * len(self._cluster.indexes)
 
-    async def extend(self, write_count, writes_per_second=None):
-        cluster, started_at, first_count = self._cluster, time.monotonic(), self.write_count
+    async def extend(self, write_count):
+        await self.append_batches(self.generate_batches(write_count))
+
+    def generate_batches(self, write_count):
+        """Yield one batch for each shard at a time, until there are `write_count` writes."""
+        layout, count = self._cluster.spec.layout, BATCH_WINDOWS * WINDOW_WRITES
         while self.write_count < write_count:
-            await asyncio.gather(*map(self._append_batch, cluster.indexes))
+            yield [
+                generate_load(
+                    draw_addresses(self._random, layout, shard, count, self._is_skewed),
+                    self.window_count,
+                )
+                for shard in self._cluster.indexes
+            ]
             self.window_count += BATCH_WINDOWS
+
+    async def append_batches(self, batches, writes_per_second=None):
+        due_at = time.monotonic()
+        for batch in batches:
+            await asyncio.gather(*map(self._append_records, self._cluster.indexes, batch))
             if writes_per_second:
-                due_at = started_at + (self.write_count - first_count) / writes_per_second
+                due_at += len(batch) * BATCH_WINDOWS * WINDOW_WRITES / writes_per_second
                 await asyncio.sleep(due_at - time.monotonic())
-        await cluster.history.wait_for_judges()
+        await self._cluster.history.wait_for_judges()
 
     def draw_sample(self):
         return self.samples[self._random.integers(len(self.samples))]
 
-    async def _append_batch(self, shard):
-        cluster, count = self._cluster, BATCH_WINDOWS * WINDOW_WRITES
-        addresses = draw_addresses(self._random, cluster.spec.layout, shard, count, self._is_skewed)
-        records = generate_load(addresses, self.window_count)
-        position = await cluster.journal.append(shard, records)
-        await cluster.history.get_status(shard, position - MAX_UNJUDGED_RECORDS)
+    async def _append_records(self, shard, records):
+        position = await self._cluster.journal.append(shard, records)
+        await self._cluster.history.get_status(shard, position - MAX_UNJUDGED_RECORDS)
         self.samples.append((int(records["address"][0]), int(records["operation"][0])))
 
 
@@ -254,7 +266,9 @@ async def measure_growth(directory, options, report):
             rate = (load.write_count - first_count) / (time.monotonic() - started_at)
 
             before = sum(status.lag_histogram for status in await get_statuses())
-            appending = asyncio.create_task(load.extend(target, options.rate))
+            # Generating them during the queries would delay the replies in this process.
+            batches = list(load.generate_batches(target))
+            appending = asyncio.create_task(load.append_batches(batches, options.rate))
             latencies = await measure_queries(cluster, load, appending)
             await appending
             statuses = await get_statuses()

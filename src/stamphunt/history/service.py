@@ -6,6 +6,7 @@ for it. The judge is a function of the committed log, so several may follow one 
 
 import asyncio
 import os
+import sys
 import time
 from collections.abc import Callable
 from functools import partial
@@ -34,6 +35,7 @@ from stamphunt.transport.method import RemoteError
 
 _IDLE_SECONDS = 60.0  # after which a shard of another node is no longer followed
 _MAX_READ_BYTES = 16 << 20
+_SWITCH_INTERVAL_SECONDS = 0.0005  # a request waits this long for the GIL of an index thread
 
 
 class JudgeService:
@@ -67,6 +69,7 @@ class JudgeService:
         )
 
     async def run(self) -> None:
+        sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
         node_count = self._context.spec.scenario.checker.node_count
         own_shards = range(self._context.index, self._layout.shard_count, node_count)
         try:

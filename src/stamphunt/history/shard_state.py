@@ -3,6 +3,7 @@
 import asyncio
 import os
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -23,9 +24,11 @@ from stamphunt.model.run import RunSpec
 
 # Requests are served between slices, so a slice bounds their latency. A violation costs as much
 # as hundreds of legal blocks, so the size follows the time that the last slice took.
-_SLICE_SECONDS = 0.002
+_SLICE_SECONDS = 0.001
 _MIN_SLICE_BLOCKS = 256
 _MAX_SLICE_BLOCKS = 8192
+# The judge need not wait while the index writes a run, which takes as long as judging this many.
+_MAX_UNINDEXED_RECORDS = 1 << 19
 
 _Method = TypeVar("_Method", bound=Callable[..., object])
 
@@ -86,7 +89,7 @@ class ShardState:
         self._store = store
         self._merge_path = directory / "operations.merge"
         self._index_thread = ThreadPoolExecutor(1, f"index-{shard}")
-        self._indexing: asyncio.Future[None] | None = None
+        self._indexing: deque[tuple[int, asyncio.Future[None]]] = deque()  # with first positions
         self._slice_blocks = _MAX_SLICE_BLOCKS
         self._checkpoint_lock = asyncio.Lock()
         self._judge_files = dict(checkpoint.judge_files) if checkpoint else {}
@@ -104,9 +107,14 @@ class ShardState:
 
     async def apply_records(self, records: RecordArray) -> None:
         """The index may run ahead of the judge. It then gets some entries twice after a restart."""
-        if self._indexing is not None:
-            await self._indexing
-        self._indexing = self._run_lookup(self.index.add_records, self.judge.position, records)
+        position = self.judge.position
+        while self._indexing and (
+            self._indexing[0][1].done() or self._indexing[0][0] < position - _MAX_UNINDEXED_RECORDS
+        ):
+            await self._indexing[0][1]
+            self._indexing.popleft()
+        future = self._run_lookup(self.index.add_records, position, records)
+        self._indexing.append((position, future))
         totals = np.cumsum(records["count"], dtype=np.int64)
         start = 0
         while start < len(records):
@@ -152,10 +160,10 @@ class ShardState:
                 index_files=[],
                 lag_histogram=self.lag_histogram.tolist(),
             )
-            indexing = self._indexing
+            indexing = list(self._indexing)
             checkpoint.index_files = await self._run_lookup(self.index.write_files)
-            if indexing is not None:
-                indexing.result()  # an index that failed to take records must not be saved
+            for _, future in indexing:
+                future.result()  # an index that failed to take records must not be saved
             for path in paths:
                 file = self._judge_files.get(path.name)
                 file = file or await asyncio.to_thread(self._store.add_link, path)
