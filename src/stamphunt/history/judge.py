@@ -67,13 +67,15 @@ class Judge:
         directory: Path,
         paths: Sequence[Path],
         cache_blocks: int = DEFAULT_CACHE_BLOCKS,
+        only_address: int | None = None,
     ) -> "Judge":
         """Continue from a checkpoint. Its files are used in place, and must keep their names.
 
+        With `only_address`, few files are read, and the judge can only return that block's state.
         Raises CorruptFileError, an OSError, if they are damaged or belong to another run.
         """
         judge = cls(layout, consistency, directory, cache_blocks)
-        progress = checkpoint.read_checkpoint(judge._state, paths)
+        progress = checkpoint.read_checkpoint(judge._state, paths, only_address)
         if (progress.layout, progress.consistency) != (layout, consistency):
             raise CorruptFileError(
                 f"{paths[-1]} has {progress.layout} and consistency={progress.consistency}, "

@@ -85,7 +85,9 @@ def explain_saved_block(run_directory: Path, address: int) -> BlockExplanation:
     )
     try:
         with tempfile.TemporaryDirectory(prefix="stamphunt-") as directory:
-            judge = restore_judge(spec, checkpoint, saved.store, Path(directory), os.symlink)
+            judge = restore_judge(
+                spec, checkpoint, saved.store, Path(directory), os.symlink, address
+            )
             state = judge.get_block_states(np.array([address], np.int64))
         return asyncio.run(finder.explain_block(spec.layout, state, judge.history_lost))
     except (DamagedFileError, OSError) as error:

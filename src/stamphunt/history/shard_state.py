@@ -63,12 +63,15 @@ def restore_judge(
     store: FileStore,
     directory: Path,
     link: Callable[[Path, Path], None] = os.link,
+    only_address: int | None = None,
 ) -> GuardedJudge:
     """Give the checkpoint's files their names in the empty `directory`, and open them."""
     paths = [directory / Path(name).name for name, _ in checkpoint.judge_files]
     for path, (_, file) in zip(paths, checkpoint.judge_files, strict=True):
         link(store.get_path(file.digest).absolute(), path)
-    judge = GuardedJudge.restore(spec.layout, spec.contract.consistency, directory, paths)
+    judge = GuardedJudge.restore(
+        spec.layout, spec.contract.consistency, directory, paths, only_address=only_address
+    )
     return cast(GuardedJudge, judge)
 
 

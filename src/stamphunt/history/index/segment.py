@@ -3,6 +3,7 @@
 The file's body is int64 words: the row count, the row width, the rows, and the summary.
 """
 
+from bisect import bisect_right
 from pathlib import Path
 
 import numpy as np
@@ -67,6 +68,17 @@ class Segment:
     def release(self, files: FileStore) -> None:
         if self._file is not None:
             files.release_file(*self._file)
+
+
+def select_segment_paths(paths: list[Path], key: int) -> list[Path]:
+    """Return the segments of a run that prove, once they are verified, what it has for `key`."""
+    index = max(bisect_right(paths, key, key=_peek_first_key) - 1, 0)
+    is_in_gap = index + 1 < len(paths) and Segment.open(paths[index]).last_key < key
+    return paths[index : index + 1 + is_in_gap]
+
+
+def _peek_first_key(path: Path) -> int:
+    return int.from_bytes(get_body(map_file(path))[16:24], "little", signed=True)
 
 
 def _count_pages(row_count: int) -> int:

@@ -8,6 +8,7 @@ import numpy as np
 import zstandard
 
 from stamphunt.history.index.files import CorruptFileError, get_body, map_file, verify_contents
+from stamphunt.history.index.segment import select_segment_paths
 from stamphunt.history.rule import cache
 from stamphunt.history.rule import heap as h
 from stamphunt.history.rule.state import JudgeState
@@ -57,8 +58,8 @@ def write_checkpoint(state: JudgeState, progress: Progress) -> list[Path]:
     return paths
 
 
-def read_checkpoint(state: JudgeState, paths: Sequence[Path]) -> Progress:
-    """Load the checkpoint in `paths` into a new `state`."""
+def read_checkpoint(state: JudgeState, paths: Sequence[Path], only_address: int | None) -> Progress:
+    """Load the checkpoint in `paths` into a new `state`. See `Judge.restore`."""
     contents = map_file(paths[-1])
     verify_contents(paths[-1], contents)
     try:
@@ -70,7 +71,11 @@ def read_checkpoint(state: JudgeState, paths: Sequence[Path]) -> Progress:
         absent = [name for run in runs for name in run if name not in paths_by_name]
         if absent:
             raise CorruptFileError(f"{paths[-1]} requires the segment {absent[0]}, which is absent")
-        index.open_runs([[paths_by_name[name] for name in run] for run in runs])
+        run_paths = [[paths_by_name[name] for name in run] for run in runs]
+        if only_address is None:
+            index.open_runs(run_paths)
+        elif index is state.blocks:
+            index.open_runs([select_segment_paths(run, only_address) for run in run_paths])
     extent_sets = state.prefill_begun, state.prefill_acknowledged
     for extents, (starts, ends) in zip(extent_sets, manifest.extents, strict=True):
         extents.add(_decode_words(starts), _decode_words(ends))
