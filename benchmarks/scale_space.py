@@ -2,49 +2,60 @@
 
 * `sparse`: whole runs on the reference store, at two write volumes and two sizes of the address
   space. The written blocks are real bytes, and the rest of each file is a hole.
-* `prefilled`: three history nodes get the extent records of a full prefill, and then generated
-  writes. No store is involved: only the records, the index and the trees are real.
+* `prefilled`: the final audit and the read-back of a full prefill, after generated writes.
+* `rounds`: audit rounds during 20,000 generated block writes/s, without a prefill.
+
+In the last two, no block is stored or read. Three history nodes, the auditor and all messages are
+real. The 400 scanners and 200 read-back processes answer at once, from a table of the writes.
 """
 
 import argparse
 import asyncio
 import json
+import math
 import tempfile
 import time
+from contextlib import asynccontextmanager
 from pathlib import Path
 
+import msgspec
 import numpy as np
+import psutil
 import uvloop
 
-from benchmarks.history import (
-    BATCH_WINDOWS,
-    MAX_UNJUDGED_RECORDS,
-    get_directory_bytes,
-    measure_memory,
-)
+from benchmarks.history import MAX_UNJUDGED_RECORDS, get_directory_bytes, measure_memory
 from benchmarks.support.scenarios import STANDARD_MIX, merge_settings, run_scenario
-from stamphunt.audit import protocol
-from stamphunt.audit.scope import ALL_UNITS, Extents, Scope, Units
-from stamphunt.audit.sources import create_handle
-from stamphunt.audit.sweep import BATCH_BLOCKS
-from stamphunt.audit.tree import HashTree
-from stamphunt.history.protocol import EXPORT_CHECKPOINT
+from benchmarks.support.simulated_store import (
+    HOST_COUNT,
+    PROCESS_NAMES,
+    SERVER_COUNT,
+    SimulatedStore,
+)
+from stamphunt.audit.auditor import Auditor
+from stamphunt.audit.investigator import Investigator
+from stamphunt.audit.scope import Extents
+from stamphunt.audit.warmup import load_kernels
+from stamphunt.history.collector import FindingCollector
+from stamphunt.history.protocol import EXPORT_CHECKPOINT, PING
 from stamphunt.journal.settings import Settings
-from stamphunt.model.content import PREFILL_STAMP
-from stamphunt.model.records import RECORD_DTYPE, RecordKind, make_control_record
-from stamphunt.model.scenario import MIB, Scenario, WorkloadSettings
+from stamphunt.model.records import RecordKind, make_control_record
+from stamphunt.model.scenario import MIB, AuditSettings, Contract, Scenario, WorkloadSettings
+from tests.support.audit import ManualTimeline
 from tests.support.history_cluster import (
     WINDOW_WRITES,
     HistoryCluster,
     draw_addresses,
     generate_load,
 )
+from tests.support.nodes import create_spec
 
 FILE_COUNT = 256
-SET_COUNT = 400
-UNIT_BLOCKS = 256
-TREE_KEY = 1, 2
 SPARSE_RUNS = [("8TiB", 1000), ("8TiB", 4000), ("8GiB", 4000)]  # file size, block writes/s
+CASES = ["sparse", "prefilled", "rounds"]
+HEAL_WINDOW_SECONDS = 5.0
+ROUND_SECONDS = 14.4  # between the rounds of one replica set, with 400 sets and 6 shards
+WRITES_PER_SECOND = 20_000
+TIB = 1 << 40
 
 
 def measure_sparse_run(directory, file_size, rate):
@@ -72,131 +83,196 @@ def measure_sparse_run(directory, file_size, rate):
     }
 
 
-class PrefilledHistory:
-    """Appends writes, and compares the judges' expected trees with a tree of its own."""
+class SimulatedRun:
+    """Appends writes to the history and to the simulated store, and audits that store."""
 
-    def __init__(self, cluster):
-        self._cluster = cluster
-        self._layout = cluster.spec.layout
-        self._files = Extents.from_files(self._layout, self._layout.file_blocks)
+    def __init__(self, cluster, store):
+        self.cluster, self.store = cluster, store
+        self.layout = cluster.spec.layout
         self._random = np.random.default_rng(1)
         self._window_count = 0
         self._reads = []  # each holds the content that a write left
 
-    async def append_prefill(self):
-        for kind in RecordKind.PREFILL_INTENT, RecordKind.PREFILL_ACKNOWLEDGED:
-            extents = zip(self._files.starts.tolist(), self._files.ends.tolist(), strict=True)
-            records = [make_control_record(kind, start, end) for start, end in extents]
-            await self._cluster.history.append_control(np.concatenate(records))
-        states = await self._cluster.history.get_block_states(
-            self._files.ends - 1, await self._cluster.history.wait_for_judges()
-        )
-        assert states.stamps.tolist() == [PREFILL_STAMP] * FILE_COUNT
+    @property
+    def write_count(self):
+        return self._window_count * WINDOW_WRITES * len(self.cluster.indexes)
 
-    async def append_writes(self, total_count):
-        cluster = self._cluster
+    @asynccontextmanager
+    async def start_auditor(self):
+        """Yield a new auditor and its ledger of findings."""
+        context, history = self.cluster.context, self.cluster.history
+        arguments = ManualTimeline(HEAL_WINDOW_SECONDS), self.store.get_placement
+        investigator = Investigator(context, history, *arguments)
+        journal = self.cluster.journal
+        collector = FindingCollector(context, history, journal, investigator.investigate)
+        task = asyncio.create_task(collector.run())
+        try:
+            yield Auditor(context, history, collector, investigator, *arguments), collector.ledger
+        finally:
+            task.cancel()
+
+    async def append_prefill(self):
+        files = Extents.from_files(self.layout, self.layout.file_blocks)
+        for kind in RecordKind.PREFILL_INTENT, RecordKind.PREFILL_ACKNOWLEDGED:
+            extents = zip(files.starts.tolist(), files.ends.tolist(), strict=True)
+            records = [make_control_record(kind, start, end) for start, end in extents]
+            await self.cluster.history.append_control(np.concatenate(records))
+
+    async def append_writes(self, total_count, writes_per_second=math.inf):
+        cluster, started_at, first_count = self.cluster, time.monotonic(), self.write_count
+        window_count = 8 if writes_per_second == math.inf else 1
+        applied_at = started_at
 
         async def append_batch(shard):
-            count = BATCH_WINDOWS * WINDOW_WRITES
-            addresses = draw_addresses(self._random, self._layout, shard, count, is_skewed=False)
+            count = window_count * WINDOW_WRITES
+            addresses = draw_addresses(self._random, self.layout, shard, count, is_skewed=False)
             records = generate_load(addresses, self._window_count)
-            self._reads.append(records[records["kind"] == RecordKind.READ_RESULT])
             position = await cluster.journal.append(shard, records)
-            await cluster.history.get_status(shard, position - MAX_UNJUDGED_RECORDS)
+            self._reads.append(records[records["kind"] == RecordKind.READ_RESULT])
+            if writes_per_second == math.inf:
+                await cluster.history.get_status(shard, position - MAX_UNJUDGED_RECORDS)
 
-        while self._window_count * WINDOW_WRITES * len(cluster.indexes) < total_count:
+        while self.write_count < total_count:
             await asyncio.gather(*map(append_batch, cluster.indexes))
-            self._window_count += BATCH_WINDOWS
+            self._window_count += window_count
+            if time.monotonic() > applied_at + 1 or self.write_count >= total_count:
+                reads, self._reads, applied_at = np.concatenate(self._reads), [], time.monotonic()
+                self.store.apply_writes(reads["address"], reads["content"])
+            due_at = started_at + (self.write_count - first_count) / writes_per_second
+            await asyncio.sleep(due_at - time.monotonic())
 
-    async def measure_costs(self):
-        cluster = self._cluster
-        positions = await cluster.history.wait_for_judges()
-        index_bytes = 0
-        for shard in cluster.indexes:
-            checkpoint = await cluster.history.call(shard, EXPORT_CHECKPOINT, (shard, 0))
-            index_bytes += sum(file.size for _, file in checkpoint.judge_files)
-        newest_first = np.concatenate([np.zeros(0, RECORD_DTYPE), *self._reads])[::-1]
-        addresses, indexes = np.unique(newest_first["address"], return_index=True)
-        contents = newest_first["content"][indexes]
+    def get_judge_cpu_seconds(self):
+        """Return the mean of the judges."""
+        processes = [psutil.Process(judge.pid) for judge in self.cluster.judges.values()]
+        return sum(sum(process.cpu_times()[:2]) for process in processes) / len(processes)
 
-        async def measure_trees(scopes):
-            """Return the milliseconds of each."""
-            durations = []
-            for scope in scopes:
-                started_at = time.monotonic()
-                root, node = await self._build_tree(scope, positions)
-                durations.append(time.monotonic() - started_at)
-                is_inside = scope.contains(addresses)
-                tree = HashTree(addresses[is_inside], contents[is_inside], TREE_KEY)
-                assert np.array_equal(node, tree.get_nodes(root))
-            return [round(1000 * seconds, 1) for seconds in durations]
-
-        units_per_file = self._layout.file_blocks // UNIT_BLOCKS
-        sets = [
-            Scope(self._files, Units(UNIT_BLOCKS, units_per_file, SET_COUNT, np.array([index])))
-            for index in range(0, SET_COUNT, SET_COUNT // 5)
-        ]
-        batches = [scope.clip(0, scope.find_end(BATCH_BLOCKS)) for scope in sets]
-        return {
-            "written_blocks": len(addresses),
-            "block_index_bytes": index_bytes,
-            "tree_of_one_batch_ms": await measure_trees(batches),
-            # The first filters the index, as under load. The second groups it for all others.
-            "tree_of_one_replica_set_ms": await measure_trees(sets),
-            "node_private_mib": measure_memory(cluster)["node_private_mib"],
-            # An audit never builds this one, whose memory grows with the written blocks.
-            "tree_of_everything_ms": await measure_trees([Scope(self._files, ALL_UNITS)]),
-        }
-
-    async def _build_tree(self, scope, positions):
-        root = Extents(scope.extents.starts[:1], scope.extents.ends[-1:])
-        requests = [
-            protocol.ExpectedRequest(create_handle(shard), shard, at, at, scope, TREE_KEY, root)
-            for shard, at in enumerate(positions)
-        ]
-        call = self._cluster.history.call
-        trees = await asyncio.gather(
-            *(call(item.shard, protocol.BUILD_EXPECTED_TREE, item, 600) for item in requests)
-        )
-        assert not any(len(tree.left_out) for tree in trees)
-        return root, np.sum([tree.root for tree in trees], axis=0)
+    async def measure_index_bytes(self):
+        call, shards = self.cluster.history.call, self.cluster.indexes
+        checkpoints = [await call(shard, EXPORT_CHECKPOINT, (shard, 0)) for shard in shards]
+        return sum(file.size for item in checkpoints for _, file in item.judge_files)
 
 
-async def measure_prefilled(directory, write_counts, report):
-    workload = WorkloadSettings(file_count=FILE_COUNT, file_size=8 << 40, prefill_fraction=1)
-    async with HistoryCluster(
-        directory, Scenario(workload=workload), settings=Settings()
-    ) as cluster:
-        history = PrefilledHistory(cluster)
+@asynccontextmanager
+async def start_simulated_run(directory, space_tib, prefill_fraction):
+    workload = WorkloadSettings(
+        client_count=HOST_COUNT,
+        host_count=HOST_COUNT,
+        file_count=FILE_COUNT,
+        file_size=space_tib * TIB // FILE_COUNT,
+        prefill_fraction=prefill_fraction,
+    )
+    audit = AuditSettings(interval=ROUND_SECONDS, final_timeout=600.0)
+    scenario = Scenario(workload=workload, audit=audit)
+    contract = Contract(heal_window=HEAL_WINDOW_SECONDS, late_write_window=HEAL_WINDOW_SECONDS)
+    cluster = HistoryCluster(directory, scenario, settings=Settings())
+    names = [*list(cluster.spec.endpoints)[1:], *PROCESS_NAMES]
+    cluster.spec = create_spec(names, scenario, contract, SERVER_COUNT)
+    (directory / "cluster.json").write_bytes(msgspec.json.encode([cluster.spec, Settings(), False]))
+    store = SimulatedStore(cluster.spec, directory)
+    load_kernels()
+    async with cluster, store.serve():
         await cluster.history.wait_for_judges()
-        started_at = time.monotonic()
-        await history.append_prefill()
-        report({"prefill_records_ms": round(1000 * (time.monotonic() - started_at), 1)})
-        for write_count in write_counts:
-            await history.append_writes(write_count)
-            report(await history.measure_costs())
+        yield SimulatedRun(cluster, store)
+
+
+async def measure_final_audit(run):
+    """One replica lacks one write, which must be the only new finding."""
+    lost = run.store.get_blocks(len(run.store.lost_blocks))[0][-1:].tolist()
+    run.store.lost_blocks += [(f"scanner-{len(run.store.lost_blocks)}", item) for item in lost]
+    await run.cluster.history.wait_for_judges()
+    async with run.start_auditor() as (auditor, ledger):
+        judge_seconds, thread_seconds = run.get_judge_cpu_seconds(), time.thread_time()
+        await auditor.run_final(is_settled=True)
+        judge_seconds = run.get_judge_cpu_seconds() - judge_seconds
+        thread_seconds = time.thread_time() - thread_seconds
+    progress, layout = auditor.get_progress(), run.layout
+    assert progress.is_complete and not progress.pending_reasons, progress.pending_reasons
+    assert {item.address for item in ledger.findings} == {item[1] for item in run.store.lost_blocks}
+    written_count = sum(len(run.store.get_blocks(index)[0]) for index in range(SERVER_COUNT))
+    assert progress.blocks_read_back == (layout.file_count * layout.prefill_blocks or written_count)
+    space_tib = layout.file_count * layout.file_size / TIB
+    return {
+        "written_blocks": written_count,
+        "block_index_bytes": await run.measure_index_bytes(),
+        "node_private_mib": measure_memory(run.cluster)["node_private_mib"],
+        "cpu_seconds_per_judge": round(judge_seconds, 1),
+        "coordinator_cpu_seconds": round(thread_seconds, 1),
+        "judge_cpu_ms_per_tib": round(1000 * judge_seconds / space_tib, 1),
+        "coordinator_cpu_ms_per_tib": round(1000 * thread_seconds / space_tib, 1),
+    }
+
+
+async def measure_load(run, seconds):
+    """Return the CPU share of one judge, and how long its event loop delays a ping."""
+    cluster, delays = run.cluster, []
+    started_at, judge_seconds = time.monotonic(), run.get_judge_cpu_seconds()
+    total_count = run.write_count + seconds * WRITES_PER_SECOND
+    load = asyncio.create_task(run.append_writes(total_count, WRITES_PER_SECOND))
+    while not (await asyncio.wait([load], timeout=0.02))[0]:
+        sent_at = time.monotonic()
+        await cluster.context.network.call("judge-0", PING, None, 60)
+        delays.append(time.monotonic() - sent_at)
+    await load
+    share = (run.get_judge_cpu_seconds() - judge_seconds) / (time.monotonic() - started_at)
+    return round(share, 3), round(1000 * float(np.quantile(delays, 0.99)), 1)
+
+
+async def measure_rounds(run):
+    idle_share, idle_delay = await measure_load(run, 5)
+    async with run.start_auditor() as (auditor, ledger):
+        rounds = asyncio.create_task(auditor.run_rounds())
+        await measure_load(run, HEAL_WINDOW_SECONDS + ROUND_SECONDS - 1)
+        audited_bytes = sum(auditor.get_progress().audited_bytes_by_server.values())
+        share, delay = await measure_load(run, 2 * ROUND_SECONDS)
+        audited_bytes = sum(auditor.get_progress().audited_bytes_by_server.values()) - audited_bytes
+        rounds.cancel()
+    assert not ledger.count
+    block_count = audited_bytes // (3 * run.layout.block_size)
+    judge_seconds = (share - idle_share) * 2 * ROUND_SECONDS * len(run.cluster.judges)
+    return {
+        "block_writes": run.write_count,
+        "audited_blocks": block_count,
+        "judge_cores_without_rounds": idle_share,
+        "judge_cores_with_rounds": share,
+        "judge_us_per_audited_block": round(1e6 * judge_seconds / block_count, 2),
+        "ping_p99_ms_without_rounds": idle_delay,
+        "ping_p99_ms_with_rounds": delay,
+    }
+
+
+async def measure_simulated(directory, case, options, report):
+    is_prefilled = case == "prefilled"
+    async with start_simulated_run(directory, options.space_tib, int(is_prefilled)) as run:
+        if is_prefilled:
+            await run.append_prefill()
+        for write_count in options.writes:
+            await run.append_writes(write_count)
+            report(await (measure_final_audit(run) if is_prefilled else measure_rounds(run)))
+        if not is_prefilled:
+            report(await measure_final_audit(run))
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cases", nargs="*", metavar="CASE", help="sparse or prefilled")
-    parser.add_argument("--writes", type=int, nargs="+", default=[0, 1_000_000, 10_000_000])
+    parser.add_argument("cases", nargs="*", metavar="CASE", help=", ".join(CASES))
+    parser.add_argument("--writes", type=int, nargs="+", default=[0, 10_000_000])
+    parser.add_argument("--space-tib", type=int, default=2048, help="of prefilled and rounds")
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()
-    if unknown := set(options.cases) - {"sparse", "prefilled"}:
+    if unknown := set(options.cases) - set(CASES):
         parser.error(f"unknown case {unknown.pop()!r}")
 
     def report(figures):
         lines = (f"{name:30} {value}" for name, value in figures.items())
         print(json.dumps(figures) if options.json else "\n".join(lines) + "\n", flush=True)
 
-    cases = options.cases or ["sparse", "prefilled"]
+    cases = options.cases or CASES
     for file_size, rate in SPARSE_RUNS if "sparse" in cases else []:
         with tempfile.TemporaryDirectory() as directory:
             report(measure_sparse_run(Path(directory, "run"), file_size, rate))
-    if "prefilled" in cases:
+    for case in [case for case in cases if case != "sparse"]:
         with tempfile.TemporaryDirectory() as directory:
-            uvloop.run(measure_prefilled(Path(directory), options.writes, report))
+            uvloop.run(measure_simulated(Path(directory), case, options, report))
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ import random
 import pytest
 from msgspec import structs
 
-from stamphunt.audit import partition, scanner, sweep
+from stamphunt.audit import partition, readback, scan, sweep
 from stamphunt.model.content import PREFILL_STAMP, split_stamp
 from stamphunt.model.findings import Stamp
 from stamphunt.model.layout import make_address
@@ -230,11 +230,62 @@ async def test_read_back_finds_a_wrong_read_path(tmp_path):
 
 
 async def test_scan_that_ends_early_is_continued(tmp_path, monkeypatch):
-    monkeypatch.setattr(scanner, "MAX_ENTRIES", 100)
+    monkeypatch.setattr(scan, "MAX_ENTRIES", 100)
     async with start_cluster(tmp_path, file_blocks=8192, prefill_fraction=0) as cluster:
         cluster.store.write_bytes(0, 0, b"x" * 8192 * 4096)
         assert_complete(await cluster.run_final())
     assert cluster.ledger.count == 8192
+
+
+async def test_scan_that_ends_early_with_many_reads_in_flight_is_confirmed(tmp_path, monkeypatch):
+    """The confirming read has more suspects than a scan that may end early holds."""
+    monkeypatch.setattr(scan, "MAX_ENTRIES", 100)
+    options = {"file_blocks": 2000, "file_count": 1, "prefill_fraction": 1, "final_timeout": 6.0}
+    async with start_cluster(tmp_path, **options) as cluster:
+        for address in range(0, 2000, 2):
+            cluster.store.write_bytes(0, address, b"x")
+        assert_complete(await cluster.run_final())
+    assert cluster.ledger.count == 1000
+
+
+async def test_batches_of_a_prefilled_range_grow(tmp_path, monkeypatch):
+    monkeypatch.setattr(sweep, "BATCH_BLOCKS", 8)
+    options = {"file_blocks": 8192, "unit_blocks": 5, "block_size": 512}
+    async with start_cluster(tmp_path, replica_sets=THREE_SETS, **options) as cluster:
+        damaged = [3000, 4095, 4096, make_address(1, 2500)]
+        for address in 100, *damaged, 4097, 6000:
+            await cluster.write(address, servers=[] if address in damaged else None)
+        progress = await cluster.run_final()
+        positions = await cluster.history.wait_for_judges()
+    assert_complete(progress)
+    assert [item[:2] for item in cluster.list_findings()] == [("lost_write", n) for n in damaged]
+    assert progress.blocks_read_back == 8192 + 3 == cluster.store.read_back_counts.total()
+    # Each batch takes a generation. Without growth, each set's read-back alone has 1,365.
+    assert max(positions) < 1365 // 2
+
+
+@pytest.mark.parametrize("damage", ["deleted", "truncated", "overwritten"])
+async def test_damage_in_a_grown_batch_ends_it_early(tmp_path, monkeypatch, damage):
+    monkeypatch.setattr(sweep, "BATCH_BLOCKS", 8)
+    monkeypatch.setattr(sweep, "_MIN_BATCH_COUNT", 1)
+    monkeypatch.setattr(scan, "MAX_ENTRIES", 16)
+    monkeypatch.setattr(readback, "_BUFFER_SIZE", 8 * 4096)
+    async with start_cluster(tmp_path, file_count=4, file_blocks=128) as cluster:
+        store, first_block = cluster.store, 0 if damage == "deleted" else 20
+        for file_index in 1, 2:
+            if damage == "deleted":
+                store.get_path(1, file_index).unlink()
+            elif damage == "truncated":
+                os.truncate(store.get_path(1, file_index), first_block * 4096)
+            else:
+                # The read-back is served by this replica.
+                store.apply_write(make_address(file_index, first_block), 0, 44, servers=[2])
+        progress = await cluster.run_final()
+    assert_complete(progress)
+    assert progress.blocks_read_back == 4 * 64 == store.read_back_counts.total()
+    assert sorted({item[1] for item in cluster.list_findings()}) == [
+        make_address(file_index, block) for file_index in (1, 2) for block in range(first_block, 64)
+    ]
 
 
 async def test_million_bad_blocks_are_counted_exactly(tmp_path):
@@ -274,16 +325,17 @@ async def test_cost_of_a_sparse_store_follows_the_written_bytes(tmp_path):
 
 
 async def test_sparse_sets_share_one_pass_over_the_block_index(tmp_path, monkeypatch):
-    monkeypatch.setattr(partition, "WINDOW_SIZE", 7)
+    monkeypatch.setattr(partition, "MIN_WINDOW_SIZE", 7)
+    monkeypatch.setattr(partition, "_ADDRESSES_PER_INDEX", 1)
     monkeypatch.setattr(sweep, "BATCH_BLOCKS", 24)
-    window_ends = []
-    append_window = partition.AddressPartition._append_window
+    window_starts = []
+    build_window = partition.AddressPartition._build_window
 
-    def record_window(self, judge):
-        append_window(self, judge)
-        window_ends.append(self._windows[-1].end)
+    def record_window(self, judge, start):
+        build_window(self, judge, start)
+        window_starts.append(start)
 
-    monkeypatch.setattr(partition.AddressPartition, "_append_window", record_window)
+    monkeypatch.setattr(partition.AddressPartition, "_build_window", record_window)
     options = {"file_blocks": 1 << 31, "file_count": 4, "unit_blocks": 256, "prefill_fraction": 0}
     async with start_cluster(tmp_path, replica_sets=THREE_SETS, **options) as cluster:
         generator = random.Random(1)
@@ -298,4 +350,4 @@ async def test_sparse_sets_share_one_pass_over_the_block_index(tmp_path, monkeyp
     assert_complete(progress)
     assert progress.blocks_read_back == len(addresses)
     assert [item[:2] for item in cluster.list_findings()] == [("lost_write", item) for item in lost]
-    assert 120 // 7 <= len(window_ends) <= 120 // 7 + cluster.layout.shard_count
+    assert 120 // 7 <= len(window_starts) <= 120 // 7 + cluster.layout.shard_count

@@ -2,11 +2,12 @@
 
 import asyncio
 import itertools
+import os
 
 import numpy as np
 import pytest
 
-from stamphunt.audit import expected, judges
+from stamphunt.audit import expected, judges, rounds
 from stamphunt.audit.backlog import Backlog
 from stamphunt.model.layout import make_address
 from stamphunt.model.records import RecordKind
@@ -14,6 +15,7 @@ from tests.support.audit import start_cluster
 from tests.support.nodes import wait_until
 
 WINDOW = 1000.0  # passes only when a test advances the clock
+THREE_SETS = ((0, 1, 2), (1, 2, 3), (3, 4, 0))
 
 
 async def wait_for_generations(cluster):
@@ -71,6 +73,46 @@ async def test_scrub_finds_rot_in_cold_data_once(tmp_path):
             cluster.store.write_bytes(1, address, b"rot", 100)
             await wait_until(lambda count=count: cluster.ledger.count == count)
     assert [item[0] for item in cluster.list_findings()] == ["corrupt_block"] * 2
+
+
+async def test_scrub_of_a_sparse_store_sees_blocks_written_after_its_first_pass(tmp_path):
+    options = {"file_blocks": 1 << 31, "unit_blocks": 256, "prefill_fraction": 0}
+    async with start_cluster(tmp_path, replica_sets=THREE_SETS, **options) as cluster:
+        cluster.start_task(cluster.auditor.run_rounds())
+        addresses = [1 << 30, 5, make_address(1, 1 << 20)]
+        for count, address in enumerate(addresses, 1):
+            await cluster.write(address)
+            await wait_until(
+                lambda count=count: (
+                    cluster.auditor.get_progress().replica_blocks_verified >= 3 * count
+                )
+            )
+        # No replica has data there, so only the expected tree names these blocks.
+        for server, file_index in itertools.product(range(5), range(2)):
+            os.truncate(cluster.store.get_path(server, file_index), 0)
+            os.truncate(cluster.store.get_path(server, file_index), cluster.layout.file_size)
+        await wait_until(lambda: {item[1] for item in cluster.list_findings()} >= set(addresses))
+
+
+async def test_writes_during_a_fault_are_all_queued_when_others_are_sampled(tmp_path, monkeypatch):
+    monkeypatch.setattr(rounds, "_MAX_ROUND_BLOCKS", 36)
+    options = {"heal_window": WINDOW, "scrub_rate": 0, "file_blocks": 1 << 31, "unit_blocks": 64}
+    async with start_cluster(
+        tmp_path, replica_sets=THREE_SETS, prefill_fraction=0, **options
+    ) as cluster:
+        cluster.faults.begin_fault(4)
+        lost = [(3 * index + 2) * 64 + (3 << 20) * index for index in range(10, 20)]
+        for address in range(0, 9 * 64, 3 * 64):
+            await cluster.write(address, count=64)
+        for address in lost:
+            await cluster.write(address, servers=[0, 3])
+        cluster.start_task(cluster.auditor.run_rounds())
+        await wait_for_generations(cluster)
+        cluster.faults.end_faults()
+        await wait_for_generations(cluster)
+        cluster.faults.advance(WINDOW)
+        await wait_until(lambda: not cluster.auditor.get_unaudited_faults())
+    assert cluster.list_findings() == [("replica_mismatch", address, [4]) for address in lost]
 
 
 async def test_replica_that_misses_every_write_of_a_busy_block_is_reported(tmp_path):

@@ -8,7 +8,7 @@ import pytest
 from stamphunt.audit.descent import FANOUT, LEAF_ENTRIES, find_differing_leaves
 from stamphunt.audit.scope import ADDRESS_LIMIT, Extents, Scope, Units
 from stamphunt.audit.tree import NODE_WORDS, HashTree
-from stamphunt.model.layout import make_address
+from stamphunt.model.layout import Layout, make_address
 from stamphunt.model.placement import Placement
 from tests.support.audit import start_cluster
 
@@ -33,6 +33,10 @@ def test_scope_equals_brute_force(seed):
     assert scope.clip(0, end).get_addresses().tolist() == expected[:count].tolist()
     assert scope.clip(end).get_addresses().tolist() == expected[count:].tolist()
     assert (end == ADDRESS_LIMIT) == (count == len(expected))
+    layout = Layout(0, 512, 4, file_blocks, 0, int(random.integers(1, 20)), 3)
+    for shard, part in enumerate(scope.split_by_shard(layout)):
+        assert part.contains(expected[layout.get_shard(expected) == shard]).all()
+        assert scope.contains(part.get_addresses()).all()
 
 
 def test_nodes_of_shards_add_up():

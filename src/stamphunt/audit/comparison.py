@@ -163,11 +163,12 @@ class Comparator:
         judges, key = self.judges, (secrets.randbits(63), secrets.randbits(63))
         root = Extents(scope.extents.starts[:1], scope.extents.ends[-1:])
         handles = [create_handle(slot * len(judges.shards) + shard) for shard in judges.shards]
+        scopes = scope.split_by_shard(self.context.spec.layout)
         expected = await gather_results(
             judges.call(
                 shard,
                 protocol.BUILD_EXPECTED_TREE,
-                ExpectedRequest(handles[shard], shard, before, after, scope, key, root),
+                ExpectedRequest(handles[shard], shard, before, after, scopes[shard], key, root),
                 group.traffic,
             )
             for shard, before, after in zip(

@@ -7,11 +7,12 @@ generation at some position was also unchanged at every earlier one.
 import asyncio
 import time
 from collections.abc import AsyncIterator
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
 from stamphunt.audit import protocol
-from stamphunt.audit.partition import AddressPartition, get_geometry, has_changed_since
+from stamphunt.audit.partition import AddressPartition, get_geometry
 from stamphunt.audit.protocol import (
     ExpectedRequest,
     ExpectedTree,
@@ -20,16 +21,18 @@ from stamphunt.audit.protocol import (
     WrittenBlocks,
     WrittenRequest,
 )
-from stamphunt.audit.scope import ADDRESS_LIMIT, NO_ADDRESSES, Scope
+from stamphunt.audit.scope import ADDRESS_LIMIT, NO_ADDRESSES, Extents, Scope, Units
 from stamphunt.audit.slots import serve_trees
 from stamphunt.audit.tree import HashTree, get_baseline
-from stamphunt.history.judge_types import WRITE_OPEN, BlockStates
+from stamphunt.history.judge import Judge
+from stamphunt.history.judge_types import WRITE_OPEN, BlockStates, concatenate_states
 from stamphunt.history.service import JudgeService
 from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.runtime.context import NodeContext
 
-_STEP_SIZE = 1 << 14
-_FILTER_STEP_SIZE = 1 << 18  # as costly as _STEP_SIZE units; see journal/scale-expected-trees.md
+# One step holds the event loop for a few milliseconds; see journal/scale-expected-trees.md.
+_STEP_EXTENTS = 1 << 10
+_STEP_BLOCKS = 1 << 12
 _MAX_SEARCH_SECONDS = 1.0
 
 
@@ -48,8 +51,7 @@ class _ExpectedTreeService:
         self._layout = context.spec.layout
         self._service = service
         self._directory = context.safe_directory
-        self._seen_positions: dict[int, int] = {}  # by shard, at the last wide search
-        self._partitions: dict[int, AddressPartition] = {}
+        self._partitions: WeakKeyDictionary[Judge, AddressPartition] = WeakKeyDictionary()
         network = context.network
         self._trees = serve_trees(network)
         network.register(protocol.FIND_WRITTEN, lambda request, _: self._find_written(request))
@@ -58,16 +60,17 @@ class _ExpectedTreeService:
 
     async def _find_written(self, request: WrittenRequest) -> WrittenBlocks:
         position = (await self._service.get_judge(request.shard, request.min_position)).position
-        parts = [NO_ADDRESSES]
+        parts, found_count = [NO_ADDRESSES], 0
         deadline, end = time.monotonic() + _MAX_SEARCH_SECONDS, ADDRESS_LIMIT
         async for part in self._iterate_addresses(
             request.shard, position, request.scope, request.changed_since
         ):
             parts.append(part)
-            if sum(map(len, parts)) > request.limit:
+            found_count += len(part)
+            if found_count > request.limit:
                 break
             # The caller goes on from `end`, so a long search need not outlast the call's timeout.
-            if len(part) and not request.changed_since and time.monotonic() > deadline:
+            if not request.changed_since and time.monotonic() > deadline:
                 end = int(part[-1]) + 1
                 break
         addresses = np.concatenate(parts)
@@ -91,60 +94,48 @@ class _ExpectedTreeService:
         return ExpectedTree(tree.get_nodes(request.root), np.concatenate(left_out))
 
     async def _get_states(self, request: StatesRequest) -> ShardStates:
-        judge = await self._service.get_judge(request.shard, request.min_position)
-        return ShardStates(judge.get_block_states(request.addresses), judge.history_lost)
+        parts, is_lost = [], False
+        for start in range(0, len(request.addresses), _STEP_BLOCKS):
+            if start:
+                await asyncio.sleep(0)
+            judge = await self._service.get_judge(request.shard, request.min_position)
+            parts.append(judge.get_block_states(request.addresses[start : start + _STEP_BLOCKS]))
+            is_lost |= judge.history_lost
+        return ShardStates(concatenate_states(parts), is_lost)
 
     async def _iterate_addresses(
         self, shard: int, min_position: int, scope: Scope, changed_since: int
     ) -> AsyncIterator[Int64Array]:
-        """Yield the written blocks of `scope`, ascending.
-
-        Enumerating the scope's units is fast where blocks are dense, and filtering all written
-        blocks where they are sparse. Each step uses the one that gets further for the same cost.
-        """
-        if not changed_since and (
-            partition := await self._get_partition(shard, min_position, scope)
-        ):
-            # Later searches reuse the windows, so a judge that is replaying must not build one.
-            min_position = max(min_position, partition.position)
-            while len(scope.extents):
-                judge = await self._service.get_judge(shard, min_position)
-                start = int(scope.extents.starts[0])
-                addresses, end = partition.read_window(judge, start, scope.units)
-                yield addresses[scope.extents.contains(addresses)]
-                scope = scope.clip(end)
-                await asyncio.sleep(0)
-            return
-        while len(extents := scope.units.intersect(scope.extents, _STEP_SIZE)):
+        """Yield the written blocks of `scope`, ascending, in parts that are not empty."""
+        extents, units, block_count = scope.extents, scope.units, scope.count_blocks()
+        is_narrow = block_count <= units.unit_blocks * max(_STEP_EXTENTS, len(extents))
+        # Otherwise the blocks of other sets are few, or the changed blocks bound the cost.
+        is_partitioned = not (
+            is_narrow or changed_since or extents.count_blocks() < 2 * block_count
+        )
+        if is_narrow:
+            extents = units.intersect(extents, ADDRESS_LIMIT)
+        while len(extents):
             judge = await self._service.get_judge(shard, min_position)
-            end, address_filter = int(extents.ends[-1]), None
-            if len(extents) > _STEP_SIZE // 2:
-                filter_end = judge.find_scan_end(int(extents.starts[0]), _FILTER_STEP_SIZE)
-                if filter_end > end:
-                    end, address_filter = min(filter_end, ADDRESS_LIMIT), scope.units.contains
-                    extents = scope.extents.clip(int(extents.starts[0]), end)
-            addresses = judge.scan_addresses(
-                extents.starts, extents.ends, changed_since, _STEP_SIZE, address_filter
-            )
-            scope = scope.clip(int(addresses[-1]) + 1 if len(addresses) == _STEP_SIZE else end)
-            yield addresses
-            await asyncio.sleep(0)
+            step = Extents(extents.starts[:_STEP_EXTENTS], extents.ends[:_STEP_EXTENTS])
+            start, end = int(step.starts[0]), int(step.ends[-1])
+            if is_partitioned:
+                partition = self._get_partition(judge, units)
+                addresses, end = partition.read_addresses(judge, start, end, units)
+            else:
+                addresses = judge.scan_addresses(
+                    step.starts, step.ends, changed_since, _STEP_BLOCKS
+                )
+                end = int(addresses[-1]) + 1 if len(addresses) == _STEP_BLOCKS else end
+            if len(addresses) and not is_narrow:
+                addresses = addresses[Scope(step, units).contains(addresses)]
+            if len(addresses):
+                yield addresses
+            if len(extents := extents.clip(end, ADDRESS_LIMIT)):
+                await asyncio.sleep(0)
 
-    async def _get_partition(
-        self, shard: int, min_position: int, scope: Scope
-    ) -> AddressPartition | None:
-        """Return a partition for a wide scope of one set among several, once writes have ended."""
-        units, block_count = scope.units, scope.count_blocks()
-        is_wide = block_count > _STEP_SIZE * units.unit_blocks
-        if not is_wide or scope.extents.count_blocks() < 2 * block_count:
-            return None
-        judge = await self._service.get_judge(shard, min_position)
-        partition = self._partitions.pop(shard, None)
-        position = partition.position if partition else self._seen_positions.get(shard, 0)
-        self._seen_positions[shard] = judge.position
-        if position > judge.position or has_changed_since(judge, position):
-            return None
-        if not partition or partition.geometry != get_geometry(units):
-            partition = AddressPartition(self._directory, position, units)
-        self._partitions[shard] = partition
+    def _get_partition(self, judge: Judge, units: Units) -> AddressPartition:
+        partition = self._partitions.get(judge)
+        if partition is None or partition.geometry != get_geometry(units):
+            partition = self._partitions[judge] = AddressPartition(self._directory, units)
         return partition

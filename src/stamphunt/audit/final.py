@@ -7,11 +7,13 @@ import asyncio
 import contextlib
 import math
 from collections import Counter
+from functools import partial
 
 import numpy as np
 
 from stamphunt.audit.comparison import Comparator
 from stamphunt.audit.observation import Generation
+from stamphunt.audit.protocol import POLL_SECONDS
 from stamphunt.audit.replica_sets import ReplicaSet
 from stamphunt.audit.scope import Extents, Scope
 from stamphunt.audit.sweep import HostPool, Sweep
@@ -20,6 +22,8 @@ from stamphunt.model.run import RunSpec
 _TICK_SECONDS = 0.1
 _MAX_RESTARTS = 10  # of one sweep; a server that keeps crashing must not postpone the verdict
 _MAX_REASONS = 20
+_POLLS_PER_TIMEOUT = 20
+_MAX_POLL_SECONDS = 30.0  # well below the idle timeout of a scan
 
 
 def get_final_timeout(spec: RunSpec) -> float:
@@ -151,15 +155,17 @@ class FinalAudit:
         for task in self._tasks.values():
             task.cancel()
         self._tasks, self.sweeps, self._sets = {}, [], self._topology.sets
-        comparator, extend = self._comparator, self._extend_deadline
+        poll_seconds = get_final_timeout(self._spec) / _POLLS_PER_TIMEOUT
+        poll_seconds = min(max(poll_seconds, POLL_SECONDS), _MAX_POLL_SECONDS)
+        create_sweep = partial(Sweep, self._comparator, self._extend_deadline, poll_seconds)
         part_count = min(self._spec.layout.file_count, -(-self._hosts.size // len(self._sets)))
         for item in self._sets:
             if item.servers:
-                self.sweeps.append(Sweep(comparator, item, item.scope, None, extend))
+                self.sweeps.append(create_sweep(item, item.scope, None))
             files = item.scope.extents
             for indexes in np.array_split(np.arange(len(files)), part_count):
                 scope = Scope(Extents(files.starts[indexes], files.ends[indexes]), item.scope.units)
-                self.sweeps.append(Sweep(comparator, item, scope, self._hosts, extend))
+                self.sweeps.append(create_sweep(item, scope, self._hosts))
 
     def _update_sweeps(self, group: asyncio.TaskGroup, generation: Generation) -> bool:
         """Start due sweeps, restart disturbed ones, and return whether all are complete."""

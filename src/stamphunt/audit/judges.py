@@ -8,11 +8,11 @@ from stamphunt.audit import protocol
 from stamphunt.audit.expected import select_quiet
 from stamphunt.audit.observation import BlockHistory, Generation
 from stamphunt.audit.protocol import StatesRequest, WrittenBlocks, WrittenRequest
-from stamphunt.audit.scope import Scope, merge_addresses
+from stamphunt.audit.scope import Extents, Scope
 from stamphunt.history.client import HistoryClient
 from stamphunt.history.judge_types import concatenate_states
 from stamphunt.model.arrays import Int64Array
-from stamphunt.model.layout import Layout
+from stamphunt.model.layout import BLOCK_MASK, Layout
 from stamphunt.model.timeline import FaultView
 from stamphunt.runtime.tasks import gather_results
 from stamphunt.transport.codec import ENCODER
@@ -88,26 +88,31 @@ class Judges:
         self,
         scope: Scope,
         generation: Generation,
-        block_count: int,
-        include_addresses: bool,
+        prefilled_count: int,
+        written_count: int,
+        excludes_holes: bool,
         traffic: TrafficCounter | None = None,
-    ) -> tuple[int, Int64Array]:
-        """Return the address below which `scope` has a bounded number of blocks with data.
+    ) -> tuple[int, Scope]:
+        """Return an address, and the part of `scope` below it.
 
-        That is at most `block_count` prefilled and about as many written ones. With
-        `include_addresses`, also return these blocks.
+        That has at most `prefilled_count` prefilled and about `written_count` written blocks. With
+        `excludes_holes`, it has no other blocks.
         """
-        prefilled = scope.select_prefilled(self._layout)
-        end = prefilled.find_end(block_count)
-        limit = max(1, block_count // len(self.shards))
+        end = scope.select_prefilled(self._layout).find_end(prefilled_count)
+        limit = max(1, written_count // len(self.shards))
         shards = await self.search_shards(
-            scope.clip(0, end), generation, limit, None, include_addresses, traffic
+            scope.clip(0, end), generation, limit, None, excludes_holes, traffic
         )
         end = min(end, *(shard.end for shard in shards))
-        parts = [shard.addresses[shard.addresses < end] for shard in shards]
-        if include_addresses:
-            parts.append(prefilled.clip(0, end).get_addresses())
-        return end, merge_addresses(parts)
+        scope = scope.clip(0, end)
+        if not excludes_holes:
+            return end, scope
+        written = np.concatenate([shard.addresses for shard in shards])
+        is_sparse = written & BLOCK_MASK >= self._layout.prefill_blocks
+        written = written[is_sparse & (written < end)]
+        prefilled = scope.select_prefilled(self._layout).extents
+        starts, ends = np.append(prefilled.starts, written), np.append(prefilled.ends, written + 1)
+        return end, Scope(Extents(np.sort(starts), np.sort(ends)).coalesce(), scope.units)
 
     async def get_history(
         self,

@@ -24,6 +24,12 @@ class ScanRequest(Struct, array_like=True):
     skip_holes: bool  # ask the file system where data is, outside the prefilled ranges
     queue_depth: int  # concurrent reads of a replica
     keep_invalid_bytes: bool
+    may_end_early: bool = False  # to bound its memory; needed unless the scope is small
+
+
+class PollRequest(Struct, array_like=True):
+    handle: Handle
+    wait_seconds: float
 
 
 class ScanStatus(Struct, array_like=True):
@@ -114,9 +120,11 @@ class ShardStates(Struct, array_like=True):
     history_lost: bool
 
 
-# Served by scanners and read-back processes. The first two wait briefly for the scan to end.
+POLL_SECONDS = 2.0  # how long START_SCAN waits for the scan to end
+
+# Served by scanners and read-back processes.
 START_SCAN: Method[ScanRequest, ScanStatus] = Method("audit.start_scan", ScanRequest, ScanStatus)
-POLL_SCAN: Method[Handle, ScanStatus] = Method("audit.poll_scan", Handle, ScanStatus)
+POLL_SCAN: Method[PollRequest, ScanStatus] = Method("audit.poll_scan", PollRequest, ScanStatus)
 GET_CONTENTS: Method[ContentsRequest, Contents] = Method(
     "audit.get_contents", ContentsRequest, Contents
 )

@@ -47,7 +47,7 @@ class _ClientScan:
         limit = self._session.max_outstanding_requests
         batch_count = min(_CONCURRENT_BATCHES, limit)
         request_count = min(_MAX_REQUESTS_PER_BATCH, limit // batch_count)
-        chunks = (
+        chunks = self._scan.limit_chunks(
             chunk
             for extents in self._scan.request.scope.iterate_extents()
             for chunk in extents.split(

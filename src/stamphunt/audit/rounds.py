@@ -17,7 +17,7 @@ from stamphunt.audit.comparison import Comparator, DisturbedError
 from stamphunt.audit.observation import Generation, Observation
 from stamphunt.audit.protocol import ScanRequest
 from stamphunt.audit.replica_sets import ReplicaSet
-from stamphunt.audit.scope import ADDRESS_LIMIT, ALL_UNITS, Extents, Scope, merge_addresses
+from stamphunt.audit.scope import ADDRESS_LIMIT, ALL_UNITS, Extents, Scope, Units, merge_addresses
 from stamphunt.audit.sources import SourceError, create_handle
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.timeline import FaultEvent
@@ -33,7 +33,7 @@ _MAX_ROUND_BLOCKS = 1 << 16
 _BACKLOG_BLOCKS = 1 << 21  # for all sets, 8 bytes each
 _MAX_UNDECIDED_BLOCKS = 1 << 14  # per set
 _CALLS_PER_SECOND = 1000  # with many sets and shards, this lengthens the time between rounds
-_MAX_FAULT_SEARCHES = 8
+_MAX_URGENT_BLOCKS = 8 * _MAX_ROUND_BLOCKS  # per generation, for all sets with a fault
 _TICK_SECONDS = 0.1
 
 
@@ -138,27 +138,32 @@ class Rounds:
         # A fault's last writes can end, and be journaled, shortly after it.
         recent = self._collected_seconds
         events = [e for e in self._faults.get_events() if (e.end_seconds or math.inf) >= recent]
-        faulty = [
-            lane
+        faulty = {
+            lane.replica_set.index
             for lane in lanes
             if any(event.affects_servers(lane.replica_set.servers) for event in events)
-        ]
+        }
         # The backlog holds a heal window of rounds.
         share = self._settings.interval / (self._heal_window + self._settings.interval)
         limit = min(_MAX_ROUND_BLOCKS, int(_BACKLOG_BLOCKS * share))
         files = Scope(Extents.from_files(self._layout, self._layout.file_blocks), ALL_UNITS)
         addresses, is_complete = await self._find_writes(files, generation, since, limit)
+        if faulty and not is_complete:
+            scope = Scope(files.extents, Units.from_placement(placement, *faulty))
+            limit = min(len(faulty) * _MAX_ROUND_BLOCKS, _MAX_URGENT_BLOCKS)
+            urgent, _ = await self._find_writes(scope, generation, since, limit)
+            addresses = merge_addresses([addresses, urgent])
         set_indexes = placement.get_set_indexes(addresses)
+        order = np.argsort(set_indexes, kind="stable")
+        addresses, set_indexes = addresses[order], set_indexes[order]
         mature_seconds = self._faults.get_time() - self._heal_window
         for lane in lanes:
-            written = addresses[set_indexes == lane.replica_set.index]
-            if lane not in faulty:
+            index = lane.replica_set.index
+            written = addresses[slice(*set_indexes.searchsorted([index, index + 1]))]
+            if index in faulty:
+                lane.urgent.add(generation.seconds, written, -math.inf)
+            else:
                 lane.ordinary.add(generation.seconds, written, mature_seconds)
-                continue
-            if not is_complete and lane in faulty[:_MAX_FAULT_SEARCHES]:
-                scope = lane.replica_set.scope
-                written, _ = await self._find_writes(scope, generation, since, _MAX_ROUND_BLOCKS)
-            lane.urgent.add(generation.seconds, written, -math.inf)
 
     async def _find_writes(
         self, scope: Scope, generation: Generation, since: list[int] | None, limit: int
@@ -247,10 +252,10 @@ class Rounds:
         comparator = self._comparator
         scope = lane.replica_set.scope.clip(lane.scrub_cursor)
         async with comparator.reserve_judges():
-            end, _ = await comparator.judges.plan_batch(
-                scope, generation, block_count, False, comparator.statistics.traffic
+            end, scope = await comparator.judges.plan_batch(
+                scope, generation, block_count, block_count, False, comparator.statistics.traffic
             )
-        if len((scope := scope.clip(0, end)).extents):
+        if len(scope.extents):
             end = min(end, await self._compare_scope(lane, generation, scope, skip_holes=True))
         lane.scrub_cursor = end % ADDRESS_LIMIT
 
@@ -258,7 +263,8 @@ class Rounds:
         self, lane: _Lane, generation: Generation, scope: Scope, skip_holes: bool
     ) -> int:
         replica_set = lane.replica_set
-        request = ScanRequest(create_handle(replica_set.index), scope, skip_holes, 1, False)
+        handle = create_handle(replica_set.index)
+        request = ScanRequest(handle, scope, skip_holes, 1, False, may_end_early=skip_holes)
         group = self._comparator.create_group(replica_set)
         batch = await self._comparator.compare(replica_set, group, request, generation, False)
         if batch.undecided:

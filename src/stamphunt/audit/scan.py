@@ -2,7 +2,7 @@
 
 import asyncio
 import threading
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from typing import Any
 
 import numpy as np
@@ -11,12 +11,12 @@ from stamphunt.audit import protocol
 from stamphunt.audit.protocol import (
     Contents,
     ContentsRequest,
-    Handle,
+    PollRequest,
     ScanRequest,
     ScanStatus,
     TreeRequest,
 )
-from stamphunt.audit.scope import ADDRESS_LIMIT, NO_ADDRESSES, Chunk, expand_ranges
+from stamphunt.audit.scope import ADDRESS_LIMIT, NO_ADDRESSES, Chunk, Extents, Scope, expand_ranges
 from stamphunt.audit.slots import SlotTable, serve_trees
 from stamphunt.audit.tree import HashTree, get_baseline
 from stamphunt.model.arrays import ByteArray, Int64Array
@@ -25,7 +25,9 @@ from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT, Layout
 from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.method import RemoteError
 
-_POLL_SECONDS = 2.0
+# Twice the written blocks of a batch, so that only damage ends a scan early.
+MAX_ENTRIES = 1 << 19
+
 _MAX_KEPT_BYTES = 16 << 20
 
 
@@ -45,6 +47,13 @@ class Scan:
         self._parts: list[tuple[Int64Array, Int64Array]] = []
         self._tails: dict[int, tuple[int, int]] = {}
         self._lock = threading.Lock()
+
+    def limit_chunks(self, chunks: Iterator[Chunk]) -> Iterator[Chunk]:
+        """Yield the ascending `chunks` until the scan is full."""
+        for chunk in chunks:
+            if self._end_if_full(chunk[0][0]):
+                return
+            yield chunk
 
     def add_chunk(self, chunk: Chunk, contents: Int64Array, buffer: ByteArray) -> None:
         """Record the blocks that were read into `buffer`."""
@@ -71,9 +80,22 @@ class Scan:
             self._parts.append((addresses, contents))
             self.entry_count += len(addresses)
 
-    def set_tail(self, address: int, content: int) -> None:
-        """From `address` to the end of its file, every block without an entry has `content`."""
+    def add_tail(self, scope: Scope, address: int, content: int) -> None:
+        """The file of `scope` has no readable block from `address` on. Add earlier blocks first.
+
+        The cost must not follow its nominal size. So the entries are its prefilled blocks, and the
+        replica set's first absent block. Written blocks differ from the expected tree anyway.
+        """
+        if self._end_if_full(address):
+            return
         self._tails[address >> FILE_SHIFT] = address, content
+        file_end = (address & ~BLOCK_MASK) + self.layout.file_blocks
+        first = scope.units.intersect(Extents(np.array([address]), np.array([file_end])), 1).starts
+        prefilled = scope.clip(address).select_prefilled(self.layout)
+        if self.request.may_end_early:
+            self.end = prefilled.find_end(MAX_ENTRIES)
+        addresses = np.concatenate((first, prefilled.clip(0, self.end).get_addresses()))
+        self.add_entries(addresses, np.full(len(addresses), content))
 
     def finish(self) -> None:
         """Sort the entries, and drop those outside the scope, which aligned reads add."""
@@ -96,6 +118,11 @@ class Scan:
         contents[has_entry] = self.contents[indexes[has_entry]]
         return contents
 
+    def _end_if_full(self, address: int) -> bool:
+        if is_full := self.request.may_end_early and self.entry_count >= MAX_ENTRIES:
+            self.end = min(self.end, address)
+        return is_full
+
     def _keep_bytes(self, addresses: Int64Array, indexes: Int64Array, buffer: ByteArray) -> None:
         size = self.layout.block_size
         with self._lock:
@@ -117,7 +144,7 @@ class ScanService:
         network = context.network
         self._trees = serve_trees(network)
         network.register(protocol.START_SCAN, lambda request, _: self._start_scan(request))
-        network.register(protocol.POLL_SCAN, lambda handle, _: self._poll_scan(handle))
+        network.register(protocol.POLL_SCAN, lambda request, _: self._poll_scan(request))
         network.register(protocol.GET_CONTENTS, lambda request, _: self._get_contents(request))
         network.register(protocol.BUILD_TREE, lambda request, _: self._build_tree(request))
         context.metrics.add_counter(
@@ -129,7 +156,7 @@ class ScanService:
         task = asyncio.create_task(self._run_scan(scan))
         task.add_done_callback(lambda done: done.cancelled() or done.exception())
         self._scans.put(request.handle, (scan, task))
-        return self._poll_scan(request.handle)
+        return self._poll_scan(PollRequest(request.handle, protocol.POLL_SECONDS))
 
     async def _run_scan(self, scan: Scan) -> None:
         try:
@@ -139,9 +166,9 @@ class ScanService:
         scan.finish()
         self._read_bytes += scan.read_bytes
 
-    async def _poll_scan(self, handle: Handle) -> ScanStatus:
-        scan, task = self._scans.get(handle)
-        await asyncio.wait([task], timeout=_POLL_SECONDS)
+    async def _poll_scan(self, request: PollRequest) -> ScanStatus:
+        scan, task = self._scans.get(request.handle)
+        await asyncio.wait([task], timeout=request.wait_seconds)
         if not task.done():
             return ScanStatus(scan.read_bytes, None)
         if task.cancelled():

@@ -32,9 +32,6 @@ from stamphunt.targets.protocol import (
 )
 from stamphunt.transport.method import RemoteError
 
-# A scan ends early at this many entries, which only data in never-written ranges can cause.
-MAX_ENTRIES = 1 << 20
-
 _HUGE_PAGE_SIZE = 2 << 20  # direct I/O pins one much faster than 512 small pages
 _BUFFER_SIZE = 4 * _HUGE_PAGE_SIZE  # see journal/scanner.md
 _READS_PER_CHUNK = 64
@@ -120,7 +117,7 @@ class _ReplicaScan:
         self._layout = scan.layout
         self._reader = reader
         self._page_blocks = max(1, PAGE_SIZE // scan.layout.block_size)
-        self._chunks = self._plan_chunks()
+        self._chunks = scan.limit_chunks(self._plan_chunks())
         self._lock = threading.Lock()
 
     def run(self) -> None:
@@ -150,13 +147,7 @@ class _ReplicaScan:
             for extents in self._plan_file(scope.clip(start, start + BLOCK_MASK + 1), start):
                 page = self._page_blocks
                 aligned = Extents(extents.starts // page * page, -(-extents.ends // page) * page)
-                for chunk in aligned.coalesce().split(
-                    buffer_blocks, buffer_blocks, _READS_PER_CHUNK
-                ):
-                    if self._scan.entry_count >= MAX_ENTRIES:
-                        self._scan.end = chunk[0][0]
-                        return
-                    yield chunk
+                yield from aligned.coalesce().split(buffer_blocks, buffer_blocks, _READS_PER_CHUNK)
 
     def _plan_file(self, scope: Scope, start: int) -> Iterator[Extents]:
         """Yield the extents to read of the file at address `start`."""
@@ -167,21 +158,21 @@ class _ReplicaScan:
                 stack.callback(file.close)
                 end = start + min(file.get_size() // layout.block_size, layout.file_blocks)
             except (FileNotFoundError, NotADirectoryError):
-                self._add_tail(scope, start, MISSING)
+                self._scan.add_tail(scope, start, MISSING)
                 return
             except OSError as error:
                 if error.errno not in _MEDIA_ERRORS:
                     raise
-                self._add_tail(scope, start, UNREADABLE)
+                self._scan.add_tail(scope, start, UNREADABLE)
                 return
-            if end < start + layout.file_blocks:
-                self._add_tail(scope, end, MISSING)
             # A hole in a prefilled range is lost data, and is read like any other block.
             sparse_start = start + layout.prefill_blocks if self._scan.request.skip_holes else end
             yield from scope.clip(start, min(sparse_start, end)).iterate_extents()
             for data in self._find_data(file, scope.extents.clip(sparse_start, end)):
                 for extents in Scope(data, scope.units).iterate_extents():
                     yield extents.coalesce(_MAX_HOLE_READ_SIZE // layout.block_size)
+            if end < start + layout.file_blocks:
+                self._scan.add_tail(scope, end, MISSING)
 
     def _find_data(self, file: ReplicaFile, extents: Extents) -> Iterator[Extents]:
         size = self._layout.block_size
@@ -198,20 +189,6 @@ class _ReplicaScan:
                     found = []
         if found:
             yield Extents(*np.array(found, np.int64).T)
-
-    def _add_tail(self, scope: Scope, address: int, content: int) -> None:
-        """The file has no readable block from `address` on.
-
-        The cost must not follow its nominal size. So the entries are its prefilled blocks, and the
-        replica set's first absent block. Written blocks differ from the expected tree anyway.
-        """
-        self._scan.set_tail(address, content)
-        file_end = (address & ~BLOCK_MASK) + self._layout.file_blocks
-        tail = Extents(np.array([address]), np.array([file_end]))
-        first = scope.units.intersect(tail, 1).starts
-        prefilled = scope.clip(address).select_prefilled(self._layout).get_addresses()
-        addresses = np.concatenate((first, prefilled))
-        self._scan.add_entries(addresses, np.full(len(addresses), content))
 
     def _read_chunk(self, file: ReplicaFile, chunk: Chunk, buffer: ByteArray) -> None:
         size = self._layout.block_size

@@ -9,7 +9,7 @@ import numpy as np
 from msgspec import Struct
 
 from stamphunt.model.arrays import BoolArray, Int64Array
-from stamphunt.model.layout import FILE_SHIFT, Layout
+from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT, Layout
 from stamphunt.model.placement import Placement, compute_unit
 
 ADDRESS_LIMIT = 1 << 62
@@ -108,8 +108,8 @@ class Units(Struct, array_like=True, eq=False):
     members: Int64Array
 
     @classmethod
-    def from_placement(cls, placement: Placement, set_index: int) -> "Units":
-        members = np.flatnonzero(placement.table == set_index)
+    def from_placement(cls, placement: Placement, *set_indexes: int) -> "Units":
+        members = np.flatnonzero(np.isin(placement.table, set_indexes))
         return cls(placement.unit_blocks, placement.units_per_file, len(placement.table), members)
 
     def contains(self, addresses: Int64Array) -> BoolArray:
@@ -120,13 +120,27 @@ class Units(Struct, array_like=True, eq=False):
         result: BoolArray = is_member[units - units // self.period * self.period]
         return result
 
-    def count_blocks(self, extents: Extents) -> int:
+    def count_blocks(self, extents: Extents) -> Int64Array:
+        """Return the number of blocks that each of `extents` has in these units."""
         first, last = extents.starts, extents.ends - 1
         whole = self._count_before(self._get_units(last) + 1)
         whole -= self._count_before(self._get_units(first))
         head = self.contains(first) * self._get_offsets(first)
         tail = self.contains(last) * (self.unit_blocks - 1 - self._get_offsets(last))
-        return int((whole * self.unit_blocks - head - tail).sum())
+        counts: Int64Array = whole * self.unit_blocks - head - tail
+        return counts
+
+    def skip_blocks(self, addresses: Int64Array, count: int) -> Int64Array:
+        """Return the block in these units that has `count` of them before it, from each address.
+
+        It must be in the same file.
+        """
+        steps, offsets = np.divmod(
+            self.contains(addresses) * self._get_offsets(addresses) + count, self.unit_blocks
+        )
+        ranks = self._count_before(self._get_units(addresses)) + steps
+        result: Int64Array = self._get_starts(ranks) + offsets
+        return result
 
     def select_overlapping(self, extents: Extents) -> BoolArray:
         """Mark the extents that have a block in these units."""
@@ -141,13 +155,18 @@ class Units(Struct, array_like=True, eq=False):
         first_ranks = self._count_before(self._get_units(extents.starts))
         counts = self._count_before(self._get_units(extents.ends - 1) + 1) - first_ranks
         counts = np.diff(np.minimum(np.cumsum(counts), limit), prepend=0)
-        cycles, indexes = np.divmod(expand_ranges(first_ranks, counts), len(self.members))
-        files, units = np.divmod(cycles * self.period + self.members[indexes], self.units_per_file)
-        starts = (files << FILE_SHIFT) + units * self.unit_blocks
+        starts = self._get_starts(expand_ranges(first_ranks, counts))
         return Extents(
             np.maximum(starts, np.repeat(extents.starts, counts)),
             np.minimum(starts + self.unit_blocks, np.repeat(extents.ends, counts)),
         ).coalesce()
+
+    def _get_starts(self, ranks: Int64Array) -> Int64Array:
+        """Return the first address of each unit that has `ranks[i]` of these units before it."""
+        cycles, indexes = np.divmod(ranks, len(self.members))
+        files, units = np.divmod(cycles * self.period + self.members[indexes], self.units_per_file)
+        starts: Int64Array = (files << FILE_SHIFT) + units * self.unit_blocks
+        return starts
 
     def _get_units(self, addresses: Int64Array) -> Int64Array:
         return compute_unit(addresses, self.unit_blocks, self.units_per_file)
@@ -171,7 +190,7 @@ class Scope(Struct, array_like=True, eq=False):
     units: Units
 
     def count_blocks(self) -> int:
-        return self.units.count_blocks(self.extents)
+        return int(self.units.count_blocks(self.extents).sum())
 
     def contains(self, addresses: Int64Array) -> BoolArray:
         return self.extents.contains(addresses) & self.units.contains(addresses)
@@ -184,6 +203,16 @@ class Scope(Struct, array_like=True, eq=False):
         limits = (starts >> FILE_SHIFT << FILE_SHIFT) + layout.prefill_blocks
         ends = np.minimum(self.extents.ends, limits)
         return Scope(Extents(starts[starts < ends], ends[starts < ends]), self.units)
+
+    def split_by_shard(self, layout: Layout) -> list["Scope"]:
+        """Return for each shard a part that has all of that shard's blocks."""
+        starts, ends, size = self.extents.starts, self.extents.ends, layout.region_blocks
+        is_shared = (starts & BLOCK_MASK) // size != (ends - 1 & BLOCK_MASK) // size
+        if is_shared.all():
+            return [self] * layout.shard_count
+        shards = layout.get_shard(starts)
+        indexes = (np.flatnonzero(is_shared | (shards == n)) for n in range(layout.shard_count))
+        return [Scope(Extents(starts[part], ends[part]), self.units) for part in indexes]
 
     def iterate_extents(self) -> Iterator[Extents]:
         """Yield exactly the blocks of the scope, in ascending steps of bounded size."""
@@ -198,10 +227,9 @@ class Scope(Struct, array_like=True, eq=False):
 
     def find_end(self, block_count: int) -> int:
         """Return the address after the first `block_count` blocks; ADDRESS_LIMIT if no more."""
-        for step in self.iterate_extents():
-            totals = np.cumsum(step.ends - step.starts)
-            if totals[-1] > block_count:
-                index = int(np.searchsorted(totals, block_count, "right"))
-                return int(step.ends[index] - (totals[index] - block_count))
-            block_count -= int(totals[-1])
-        return ADDRESS_LIMIT
+        totals = np.append(0, np.cumsum(self.units.count_blocks(self.extents)))
+        index = int(np.searchsorted(totals, block_count, "right")) - 1
+        if index == len(self.extents):
+            return ADDRESS_LIMIT
+        start = self.extents.starts[index : index + 1]
+        return int(self.units.skip_blocks(start, block_count - int(totals[index]))[0])

@@ -7,7 +7,14 @@ from dataclasses import dataclass
 
 from stamphunt.audit import protocol
 from stamphunt.audit.judges import TrafficCounter
-from stamphunt.audit.protocol import Contents, ContentsRequest, Handle, ScanRequest, ScanStatus
+from stamphunt.audit.protocol import (
+    Contents,
+    ContentsRequest,
+    Handle,
+    PollRequest,
+    ScanRequest,
+    ScanStatus,
+)
 from stamphunt.audit.scope import Extents, Scope, Units
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.run import RunSpec
@@ -15,7 +22,7 @@ from stamphunt.runtime.tasks import gather_results
 from stamphunt.transport.method import Method, Request, Response, RpcError
 from stamphunt.transport.network import Network
 
-_TIMEOUT_SECONDS = 10.0
+_TIMEOUT_SECONDS = 8.0  # in addition to the wait for a scan
 _STALL_SECONDS = 120.0  # longer than GlusterFS blocks a call for a paused brick
 
 
@@ -51,12 +58,15 @@ class SourceGroup:
     traffic: TrafficCounter | None = None
     on_read: Callable[[Source, int], None] = lambda source, byte_count: None
     is_read_back: bool = False
+    poll_seconds: float = protocol.POLL_SECONDS
 
     async def call(
         self, source: Source, method: Method[Request, Response], request: Request
     ) -> Response:
+        is_poll = isinstance(request, PollRequest)
+        timeout = _TIMEOUT_SECONDS + (self.poll_seconds if is_poll else protocol.POLL_SECONDS)
         try:
-            response = await self.network.call(source.process, method, request, _TIMEOUT_SECONDS)
+            response = await self.network.call(source.process, method, request, timeout)
         except RpcError as error:
             raise SourceError(f"{source.name} cannot be read: {error}") from error
         if self.traffic:
@@ -83,13 +93,12 @@ class SourceGroup:
             if len(ends) == len(statuses):
                 return min(ends)
             # Polling also keeps the finished scans from expiring.
-            previous, statuses = statuses, await self.call_all(protocol.POLL_SCAN, request.handle)
+            poll = PollRequest(request.handle, self.poll_seconds)
+            previous, statuses = statuses, await self.call_all(protocol.POLL_SCAN, poll)
 
     async def read_blocks(self, addresses: Int64Array, units: Units) -> list[Contents]:
         """Read `addresses`, which must ascend, and return the result of each source."""
         handle = create_handle()
         scope = Scope(Extents.from_addresses(addresses), units)
-        end = await self.scan(ScanRequest(handle, scope, False, min(len(addresses), 4), True))
-        if end <= addresses[-1]:
-            raise SourceError(f"a scan of {len(addresses)} blocks exceeded the scanners' memory")
+        await self.scan(ScanRequest(handle, scope, False, min(len(addresses), 4), True))
         return await self.call_all(protocol.GET_CONTENTS, ContentsRequest(handle, addresses, True))

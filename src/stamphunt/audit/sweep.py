@@ -6,14 +6,14 @@ import logging
 import math
 from collections import deque
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, nullcontext
 
 from stamphunt.audit.comparison import Comparator, DisturbedError
 from stamphunt.audit.files import FileCheck
 from stamphunt.audit.observation import Generation, Observation
 from stamphunt.audit.protocol import ScanRequest
 from stamphunt.audit.replica_sets import ReplicaSet
-from stamphunt.audit.scope import Extents, Scope
+from stamphunt.audit.scope import Scope
 from stamphunt.audit.sources import SourceError, SourceGroup, create_handle
 from stamphunt.model.content import UNREADABLE
 from stamphunt.model.layout import FILE_SHIFT, split_address
@@ -21,10 +21,12 @@ from stamphunt.transport.method import RpcError
 
 logger = logging.getLogger(__name__)
 
-BATCH_BLOCKS = 1 << 18
+BATCH_BLOCKS = 1 << 18  # written blocks; also the prefilled blocks of the first batch
 
 _BATCH_BYTES = 4 << 30
-_READ_BACK_DIVISOR = 4  # smaller batches spread better over the hosts
+_READ_BACK_DIVISOR = 4  # smaller first batches spread better over the hosts
+_GROWTH_FACTOR = 4
+_MIN_BATCH_COUNT = 32  # batches grow to this share of a sweep, which a failure can waste
 _SERVER_QUEUE_DEPTH = 8
 _SCANS_PER_HOST = 2
 _FILES_PER_CHECK = 128
@@ -65,25 +67,34 @@ class Sweep:
     def __init__(
         self,
         comparator: Comparator,
+        extend_deadline: Callable[[float], None],
+        poll_seconds: float,
         replica_set: ReplicaSet,
         scope: Scope,
         hosts: HostPool | None,
-        extend_deadline: Callable[[float], None],
     ) -> None:
         self._comparator = comparator
         self._faults = comparator.faults
         self._scope = scope
         self._hosts = hosts
         self._extend_deadline = extend_deadline
+        self._poll_seconds = poll_seconds
         self._slot = next(_slots)
         self.replica_set = replica_set
         self.is_read_back = hosts is not None
         self.total_blocks = scope.count_blocks()
+        layout = comparator.context.spec.layout
+        self._written_limit = min(BATCH_BLOCKS, _BATCH_BYTES // layout.block_size)
+        self._first_limit = self._written_limit // (_READ_BACK_DIVISOR if self.is_read_back else 1)
+        # A tree has no entry for an intact prefilled block, so these cost only the disks' time.
+        share = scope.select_prefilled(layout).count_blocks() // _MIN_BATCH_COUNT
+        self._prefilled_limit = max(self._written_limit, share)
         self.reset()
 
     def reset(self) -> None:
         """Forget all progress. `run` must not be running."""
         self._cursor = 0
+        self._limit = self._first_limit  # of the next batch
         files = self._scope.extents
         is_checked = self._scope.units.select_overlapping(files) & (not self.is_read_back)
         self._unchecked_files = files.starts[is_checked] >> FILE_SHIFT
@@ -131,11 +142,10 @@ class Sweep:
             if is_new_work and self._wasted_count < _MAX_ATTEMPTS:
                 self._extend_deadline(self._faults.get_time())
 
-        if self._hosts is None:
-            yield self._comparator.create_group(self.replica_set, None, note_progress)
-        else:
-            async with self._hosts.reserve_host() as host:
-                yield self._comparator.create_group(self.replica_set, host, note_progress)
+        async with self._hosts.reserve_host() if self._hosts else nullcontext() as host:
+            group = self._comparator.create_group(self.replica_set, host, note_progress)
+            group.poll_seconds = self._poll_seconds
+            yield group
 
     async def _check_files(self, generation: Generation) -> None:
         file_indexes = self._unchecked_files[:_FILES_PER_CHECK].tolist()
@@ -145,7 +155,9 @@ class Sweep:
 
     async def _compare_batch(self, generation: Generation) -> None:
         comparator = self._comparator
-        limit = min(BATCH_BLOCKS, _BATCH_BYTES // comparator.context.spec.layout.block_size)
+        # After a failure or an early end, the next batch is a small one again.
+        limit, self._limit = self._limit, self._first_limit
+        next_limit = min(limit * _GROWTH_FACTOR, self._prefilled_limit)
         depth = max(2, _SERVER_QUEUE_DEPTH // self.replica_set.sharing_count)
         remaining = self._scope.clip(self._cursor)
         if self._has_failed and not self.is_read_back:
@@ -154,26 +166,25 @@ class Sweep:
             await comparator.create_group(self.replica_set).read_blocks(first, remaining.units)
         async with self._open_group(is_new_work=True) as group:
             async with comparator.reserve_judges():
-                end, addresses = await comparator.judges.plan_batch(
+                end, scope = await comparator.judges.plan_batch(
                     remaining,
                     generation,
-                    limit // _READ_BACK_DIVISOR if self.is_read_back else limit,
+                    limit,
+                    min(limit, self._written_limit),
                     self.is_read_back,
                     group.traffic,
                 )
-            scope = remaining.clip(0, end)
-            if self.is_read_back:
-                scope = Scope(Extents.from_addresses(addresses), scope.units)
             if self._wasted_count < _MAX_ATTEMPTS and not self.is_read_back:
                 self.problem = ""
             if len(scope.extents):
                 handle, is_client = create_handle(self._slot), self.is_read_back
-                request = ScanRequest(handle, scope, not is_client, depth, is_client)
+                request = ScanRequest(handle, scope, not is_client, depth, is_client, True)
                 batch = await comparator.compare(self.replica_set, group, request, generation, True)
-                end = min(end, batch.end)
-                self.read_back_count += len(addresses)
+                if batch.end < end:
+                    end, next_limit = batch.end, self._first_limit
+                self.read_back_count += scope.clip(0, end).count_blocks() if is_client else 0
                 self._defer_blocks(batch.undecided, 1)
-        self._cursor, self.problem = end, ""
+        self._cursor, self._limit, self.problem = end, next_limit, ""
         self._passed_count = self._scope.clip(0, end).count_blocks()
         self._extend_deadline(self._faults.get_time())
 
