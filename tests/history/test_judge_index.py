@@ -2,6 +2,7 @@
 
 import random
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -14,13 +15,15 @@ from stamphunt.model.records import RecordKind
 from tests.support.judge_histories import LAYOUT, MODELS, History, get_legal_stamps
 
 
+@pytest.mark.parametrize("has_executor", [False, True])
 @pytest.mark.parametrize("seed", range(6))
-def test_sorted_index_equals_a_dictionary(seed, tmp_path, monkeypatch):
+def test_sorted_index_equals_a_dictionary(seed, has_executor, tmp_path, monkeypatch):
     monkeypatch.setattr(sorted_index, "MERGE_STEP_ROWS", 256)
     monkeypatch.setattr(sorted_index, "SEGMENT_ROWS", 700)
     monkeypatch.setattr(sorted_index, "MAX_UNSAVED_ROWS", 100)
     rng, key_limit = random.Random(seed), 6000
     index, expected = sorted_index.SortedIndex(FileStore(tmp_path), 3), {}
+    index.executor = ThreadPoolExecutor(1) if has_executor else None
     for generation in range(80):
         keys = sorted(rng.sample(range(key_limit), rng.choice([1, 30, 400])))
         for key in keys:
@@ -28,6 +31,8 @@ def test_sorted_index_equals_a_dictionary(seed, tmp_path, monkeypatch):
             expected[key] = [[key, rng.getrandbits(60), generation] for _ in range(row_count)]
         index.add_rows(np.array([row for key in keys for row in expected[key]]))
         for _ in range(rng.randrange(30)):
+            if has_executor:
+                index.executor.submit(int).result()  # only the last step overlaps the searches
             index.advance_merge()
 
         keys = sorted(rng.sample(range(key_limit), rng.choice([1, 500])))
@@ -55,6 +60,17 @@ def test_sorted_index_equals_a_dictionary(seed, tmp_path, monkeypatch):
         assert sum(starts[0] < key < end for key in expected) <= 20 * index.run_count
         assert end == sorted_index.NO_END or end in expected
     assert index.run_count < 20
+
+
+def test_error_of_a_merge_step_on_an_executor_reaches_the_caller(tmp_path):
+    index = sorted_index.SortedIndex(FileStore(tmp_path / "index"), 3)
+    for start in range(sorted_index.MERGE_FAN_IN):
+        index.add_rows((start * 30_000 + np.arange(30_000)).reshape(-1, 3))
+    shutil.rmtree(tmp_path / "index")
+    with ThreadPoolExecutor(1) as index.executor, pytest.raises(FileNotFoundError):
+        for _ in range(10):
+            index.advance_merge()
+            index.executor.submit(int).result()
 
 
 def write_blocks(judge, history, start, count):

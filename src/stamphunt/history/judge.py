@@ -5,6 +5,7 @@ or on checkpoints. After an OSError the judge is unusable: create or restore ano
 """
 
 from collections.abc import Sequence
+from concurrent.futures import Executor
 from pathlib import Path
 
 import numpy as np
@@ -96,6 +97,10 @@ class Judge:
         counts = self._state.compute_counts()
         counts.reads_mixed = self._classifier.mixed_count
         return counts
+
+    def set_merge_executor(self, executor: Executor) -> None:
+        """Merge the block index's large runs there, so that no call has to wait for a step."""
+        self._state.blocks.executor = executor
 
     def apply(self, records: RecordArray) -> list[Event]:
         """Apply the records at `position`. A record takes effect once its payload is complete."""

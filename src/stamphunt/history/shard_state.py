@@ -92,6 +92,7 @@ class ShardState:
         self._store = store
         self._merge_path = directory / "operations.merge"
         self._index_thread = ThreadPoolExecutor(1, f"index-{shard}")
+        self._merge_thread = ThreadPoolExecutor(1, f"merge-{shard}")
         self._indexing: deque[tuple[int, asyncio.Future[None]]] = deque()  # with first positions
         self._slice_blocks = _MAX_SLICE_BLOCKS
         self._checkpoint_lock = asyncio.Lock()
@@ -107,6 +108,7 @@ class ShardState:
         else:
             self.judge = GuardedJudge(spec.layout, spec.contract.consistency, directory)
             self.lag_histogram = create_histogram()
+        self.judge.set_merge_executor(self._merge_thread)
 
     async def apply_records(self, records: RecordArray) -> None:
         """The index may run ahead of the judge. It then gets some entries twice after a restart."""
@@ -192,6 +194,7 @@ class ShardState:
     async def close(self) -> None:
         self._index_thread.submit(self.index.close)
         await asyncio.to_thread(self._index_thread.shutdown)
+        await asyncio.to_thread(self._merge_thread.shutdown)
 
     def _apply_slice(self, records: RecordArray) -> None:
         events = self.judge.apply(records)

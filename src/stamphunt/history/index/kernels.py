@@ -2,6 +2,7 @@
 
 from stamphunt.history.jit import (
     Words,
+    concurrent_kernel,
     get_words,
     get_words_at,
     hash_word,
@@ -68,7 +69,7 @@ def _search_together(
             prefetch_word(words, (low + (span >> 1)) * stride)
 
 
-@kernel
+@concurrent_kernel
 def summarize_rows(row_array: Int64Array, summary_array: Int64Array) -> None:
     """Fill the zeroed summary: each page's first key, its largest last column, a Bloom filter."""
     rows, summary = get_words(row_array), get_words(summary_array)
@@ -192,7 +193,7 @@ def scan_keys(
     return count
 
 
-@kernel
+@concurrent_kernel
 def merge_rows(newer_array: Int64Array, older_array: Int64Array, output_array: Int64Array) -> int:
     """Merge two sorted inputs, and return the row count. A key in both keeps its newer rows."""
     newer, older, output = get_words(newer_array), get_words(older_array), get_words(output_array)

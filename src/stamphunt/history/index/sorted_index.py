@@ -7,6 +7,7 @@ rows in the newest run that has it.
 from bisect import bisect_right
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import Executor, Future
 from pathlib import Path
 
 import numpy as np
@@ -66,6 +67,7 @@ class _Merge:
         self.segments: list[Segment] = []
         self.buffer = np.empty((0, width), np.int64)
         self.buffered_count = 0
+        self.step: Future[None] | None = None  # until it is done, its thread owns the fields above
         for run in runs:
             run.is_merging = True
 
@@ -100,6 +102,7 @@ class SortedIndex:
         self._width = width
         self._runs: list[_Run] = []  # the newest first
         self._merges: list[_Merge] = []
+        self.executor: Executor | None = None  # for the steps of large merges
         self._build_table()
 
     @property
@@ -176,18 +179,20 @@ class SortedIndex:
         return end
 
     def advance_merge(self) -> None:
-        """Do one bounded step of the smallest merge in progress."""
+        """Do one bounded step of the smallest merge in progress, or start it on `executor`."""
         if not self._merges:
             return
         merge = min(self._merges, key=lambda merge: merge.row_count)
-        remaining_rows = MERGE_STEP_ROWS // 2
-        while merge.readers and remaining_rows > 0:
-            remaining_rows += merge.buffered_count
-            merge.merge_next_rows()
-            remaining_rows -= merge.buffered_count
-        if merge.buffered_count >= SEGMENT_ROWS or not merge.readers:
-            merge.segments.append(self._create_segment(merge.buffer[: merge.buffered_count]))
-            merge.buffered_count = 0
+        if self.executor is None or merge.row_count <= MAX_UNSAVED_ROWS:
+            self._run_merge_step(merge)
+        else:
+            if merge.step is not None:
+                if not merge.step.done():
+                    return
+                merge.step.result()
+            if merge.readers:
+                merge.step = self.executor.submit(self._run_merge_step, merge)
+                return
         if not merge.readers:
             start = self._runs.index(merge.runs[0])
             end = start + len(merge.runs)
@@ -204,6 +209,17 @@ class SortedIndex:
 
     def open_runs(self, runs: list[list[Path]]) -> None:
         self._set_runs([_Run([Segment.open(path) for path in paths]) for paths in runs])
+
+    def _run_merge_step(self, merge: _Merge) -> None:
+        """Changes only `merge`, so it may run on another thread."""
+        remaining_rows = MERGE_STEP_ROWS // 2
+        while merge.readers and remaining_rows > 0:
+            remaining_rows += merge.buffered_count
+            merge.merge_next_rows()
+            remaining_rows -= merge.buffered_count
+        if merge.buffered_count >= SEGMENT_ROWS or not merge.readers:
+            merge.segments.append(self._create_segment(merge.buffer[: merge.buffered_count]))
+            merge.buffered_count = 0
 
     def _set_runs(self, runs: list[_Run]) -> None:
         self._runs = runs
