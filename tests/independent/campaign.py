@@ -1,16 +1,25 @@
 """Random fault schedules with all checks: `python -m tests.independent.campaign DIR FIRST LAST`.
 
 Each seed from FIRST to LAST is one run. The directory of a run that fails a check is kept.
+With `--cluster`, whole machines, etcd members and the coordinator fail; that needs root and etcd.
 """
 
+import argparse
 import contextlib
 import os
 import random
 import shutil
 import sys
 import traceback
+from functools import partial
 from pathlib import Path
 
+from tests.independent.cluster_harness import (
+    MACHINE_INDEXES,
+    SNAPSHOT_AGE_SECONDS,
+    Outage,
+    RecordedClusterRun,
+)
 from tests.independent.harness import RecordedRun, make_fault
 from tests.independent.store import WRITE_DEFECTS, DirectoryStore
 
@@ -44,7 +53,75 @@ def draw_faults(generator, has_servers):
     return faults
 
 
-def run_seed(directory, seed):
+def draw_outage(generator, has_servers):
+    role = generator.choice(["checker", "checker", "client", "server", "etcd", "etcd"])
+    actions = ["kill", "pause"]
+    if generator.random() < 0.1:
+        at, duration = generator.uniform(0.5, DURATION_SECONDS - 1), generator.uniform(0.2, 5)
+        return Outage(round(at, 2), generator.choice(actions), "coordinator", 0, round(duration, 2))
+    if role != "etcd":
+        actions += ["cut", "power_off", "wipe"]
+    if role in ("checker", "client"):  # the reference store does not detect an old disk
+        actions.append("roll_back")
+    index = generator.randrange(3 if role == "etcd" else len(MACHINE_INDEXES[role]))
+    action = generator.choice(actions)
+    earliest = SNAPSHOT_AGE_SECONDS if action == "roll_back" else 0.5
+    # Late outages hit the heal window and the final audit.
+    at = generator.uniform(earliest, DURATION_SECONDS + (12 if has_servers else 5))
+    is_permanent = role != "server" and generator.random() < 0.1
+    duration = None if is_permanent else round(generator.uniform(0.2, 6), 2)
+    return Outage(round(at, 2), action, role, index, duration)
+
+
+def destroys_copy(outage):
+    return outage.action in ("wipe", "roll_back") or outage.duration is None
+
+
+def are_compatible(first, second):
+    """A role loses one copy at most, and a node has one outage at a time."""
+    if first.role != second.role:
+        return True
+    if destroys_copy(first) and destroys_copy(second):
+        return False
+    first, second = sorted([first, second])
+    gap_seconds = SNAPSHOT_AGE_SECONDS if second.action == "roll_back" else 0
+    return first.index != second.index or (
+        first.duration is not None and first.at + first.duration + gap_seconds < second.at
+    )
+
+
+def draw_outages(generator, has_servers):
+    outages = []
+    for _ in range(generator.randint(8, 16)):
+        outage = draw_outage(generator, has_servers)
+        if all(are_compatible(outage, other) for other in outages):
+            outages.append(outage)
+    return sorted(outages)
+
+
+def apply_local_faults(run, generator, settings, defects):
+    run.start_scenario({**settings, "faults": draw_faults(generator, not run.store)})
+    if defects:
+        run.store.armed_defects += defects
+    if generator.random() < 0.4:
+        run.wait_for_load_seconds(generator.uniform(1, DURATION_SECONDS - 1))
+        run.kill_and_resume()
+
+
+def apply_cluster_outages(run, generator, settings, defects):
+    outages = draw_outages(generator, not run.store)
+    run.directory.with_name("outages.txt").write_text("".join(f"{item}\n" for item in outages))
+    run.start_scenario({**settings, "disk_faults": "emulated"})
+    steps = []
+    if defects:
+        # A lost write is legal if its client dies before it has journaled the acknowledgement.
+        is_safe = all(item.role not in ("client", "coordinator") for item in outages)
+        run.store.armed_defects += defects
+        steps += [(5, partial(run.store.armed_defects.extend, defects))] * is_safe
+    run.apply_outages(outages, steps)
+
+
+def run_seed(directory, seed, is_cluster):
     generator = random.Random(seed)
     mode = ("reference", "directories", "reference", "defects")[seed % 4]
     settings = {
@@ -53,19 +130,15 @@ def run_seed(directory, seed):
         "disk_faults": "real" if seed % 8 == 2 and os.geteuid() == 0 else "emulated",
         "checker": {"shard_count": generator.choice([0, 1, 5])},
         "workload": {"client_count": 6, "block_writes_per_second": 700},
-        "faults": draw_faults(generator, mode == "reference"),
     }
+    run_type = RecordedClusterRun if is_cluster else RecordedRun
+    apply_faults = apply_cluster_outages if is_cluster else apply_local_faults
     with contextlib.ExitStack() as stack:
         store = None
         if mode != "reference":
             store = stack.enter_context(DirectoryStore(directory / "store", seed=seed))
-        run = stack.enter_context(RecordedRun(directory, store))
-        run.start_scenario(settings)
-        if mode == "defects":
-            store.armed_defects += WRITE_DEFECTS
-        if generator.random() < 0.4:
-            run.wait_for_load_seconds(generator.uniform(1, DURATION_SECONDS - 1))
-            run.kill_and_resume()
+        run = stack.enter_context(run_type(directory, store))
+        apply_faults(run, generator, settings, WRITE_DEFECTS if mode == "defects" else ())
         if mode == "defects":
             run.check_failing_run()
         else:
@@ -74,12 +147,18 @@ def run_seed(directory, seed):
     return f"{mode}, {len(run.verdict['faults'])} faults, {operation_count} block operations"
 
 
-def main(parent_directory, first_seed, last_seed):
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("first_seed", type=int)
+    parser.add_argument("last_seed", type=int)
+    parser.add_argument("--cluster", action="store_true")
+    options = parser.parse_args()
     failure_count = 0
-    for seed in range(int(first_seed), int(last_seed) + 1):
-        directory = Path(parent_directory, f"seed-{seed}").absolute()
+    for seed in range(options.first_seed, options.last_seed + 1):
+        directory = (options.directory / f"seed-{seed}").absolute()
         try:
-            print(f"seed={seed} ok: {run_seed(directory, seed)}", flush=True)
+            print(f"seed={seed} ok: {run_seed(directory, seed, options.cluster)}", flush=True)
             shutil.rmtree(directory)
         except AssertionError:
             failure_count += 1
@@ -88,4 +167,4 @@ def main(parent_directory, first_seed, last_seed):
 
 
 if __name__ == "__main__":
-    sys.exit(main(*sys.argv[1:]))
+    sys.exit(main())

@@ -60,7 +60,7 @@ def assert_empty(violations):
 class RecordedRun(Run):
     """A run against `store`, or against the reference store if that is None."""
 
-    def __init__(self, parent_directory, store=None):
+    def __init__(self, parent_directory, store=None, command_prefix=()):
         metadata_directory = parent_directory / "plugins" / "recording-1.dist-info"
         metadata_directory.mkdir(parents=True)
         (metadata_directory / "METADATA").write_text("Name: recording\nVersion: 1\n")
@@ -75,7 +75,7 @@ class RecordedRun(Run):
         }
         if store:
             environment.update(STORE_SOCKET=str(store.socket_path), STORE_ROOT=str(store.root))
-        super().__init__(parent_directory, environment=environment)
+        super().__init__(parent_directory, command_prefix, environment)
 
     def __exit__(self, *_):
         """A run that hangs may ignore SIGTERM."""
@@ -109,11 +109,14 @@ class RecordedRun(Run):
         assert processes, f"the run has no process with prefixes={prefixes}"
         return processes
 
-    def kill_and_resume(self):
+    def kill(self):
         processes = self.list_processes()
         self.process.kill()
         self.process.wait()
         wait_until(lambda: not any(map(is_alive, processes)))
+
+    def kill_and_resume(self):
+        self.kill()
         self.start("--resume")
 
     def load_results(self, expected_verdict):
@@ -148,8 +151,11 @@ class RecordedRun(Run):
         assert self.verdict["counts"]["block_writes_acknowledged"] == counts["write", "ok"]
         assert self.verdict["counts"]["block_writes_refused"] == counts["write", "fail"]
 
+    def list_reference_replica_roots(self):
+        return list(self.directory.glob("nodes/server-*/files"))
+
     def find_wrong_stored_blocks(self):
-        roots = list(self.directory.glob("nodes/server-*/files"))
+        roots = self.list_reference_replica_roots()
         if self.store:
             roots = [self.store.root / replica for replica in REPLICAS]
         if not roots:

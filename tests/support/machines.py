@@ -22,10 +22,10 @@ def _run_ip(arguments):
 class Machines:
     """etcd and the coordinator are in the hub namespace, which has the bridge."""
 
-    def __init__(self, directory, launcher_suffix=""):
+    def __init__(self, directory, launcher_suffix="", roles=_ROLES):
         require_root("ip")
         self.hub = f"sh{secrets.token_hex(4)}"
-        self.names = [f"{self.hub}-{index}" for index in range(len(_ROLES))]
+        self.names = [f"{self.hub}-{index}" for index in range(len(roles))]
         self.hub_prefix = ["ip", "netns", "exec", self.hub]
         self.etcd = EtcdCluster(directory, _HUB_ADDRESS, self.hub_prefix, use_tls=True)
         self.cluster_file = directory / "cluster.toml"
@@ -36,7 +36,7 @@ class Machines:
             "command": shlex.join(COMMAND),
             "coordinator": {"address": _HUB_ADDRESS},
             "machines": [
-                {"name": name, "address": f"192.0.2.{10 + index}", "roles": _ROLES[index]}
+                {"name": name, "address": f"192.0.2.{10 + index}", "roles": roles[index]}
                 for index, name in enumerate(self.names)
             ],
         }
@@ -47,7 +47,7 @@ class Machines:
             self.cluster_file.write_text(format_scenario(self.settings))
             subprocess.run([*COMMAND, "credentials", self.cluster_file], check=True)
             self.etcd.start()
-            self.launcher = subprocess.Popen([*COMMAND, "launch", self.cluster_file])
+            self.start_nodes()
         except BaseException:
             self.__exit__()
             raise
@@ -60,6 +60,12 @@ class Machines:
         self.etcd.kill()
         for name in (*self.names, self.hub):
             subprocess.run(["ip", "netns", "delete", name], check=False)
+
+    def start_nodes(self):
+        self.launcher = subprocess.Popen([*COMMAND, "launch", self.cluster_file])
+
+    def set_link_state(self, machine_index, state):
+        _run_ip(f"-n {self.hub} link set port{machine_index} {state}")
 
     def query_json(self, machine_index, command, *arguments):
         """Run a command with the cluster file as its location, on one of the machines."""

@@ -1,0 +1,55 @@
+"""The history equals the record, and the findings are exact, while whole machines and etcd fail."""
+
+from functools import partial
+
+from tests.independent.cluster_harness import Outage, RecordedClusterRun
+from tests.independent.store import WRITE_DEFECTS, DirectoryStore
+from tests.support.etcd import requires_etcd
+from tests.support.machines import requires_root
+
+pytestmark = [requires_root, requires_etcd]
+
+SETTINGS = {"duration": "14s"}
+
+
+def test_reference_store_passes_while_machines_and_etcd_fail(tmp_path):
+    outages = [
+        Outage(1, "power_off", "server", 0, 2),
+        Outage(2, "kill", "etcd", 0, 5),
+        Outage(3, "wipe", "checker", 1, 1),
+        Outage(5, "pause", "etcd", 1, 3),
+        Outage(6, "kill", "client", 0, 1),
+        Outage(9, "pause", "checker", 2, 2),
+    ]
+    with RecordedClusterRun(tmp_path) as run:
+        run.start_scenario(SETTINGS)
+        run.apply_outages(outages)
+        run.check_passing_run()
+
+
+def test_history_survives_an_old_disk_and_a_kill_of_every_machine(tmp_path):
+    """The clients die too, so none of them can resend a record that the journal lost."""
+    outages = [
+        Outage(4, "kill", "client", 0, 1),
+        Outage(4, "kill", "client", 1, 1),
+        Outage(4, "roll_back", "checker", 0, 0.5),
+        Outage(4, "kill", "checker", 1, 1),
+        Outage(4, "kill", "checker", 2, 4),
+        Outage(4, "kill", "coordinator", 0, 1),
+    ]
+    with DirectoryStore(tmp_path / "store") as store, RecordedClusterRun(tmp_path, store) as run:
+        run.start_scenario(SETTINGS)
+        run.apply_outages(outages)
+        run.check_passing_run()
+
+
+def test_defects_are_reported_after_the_loss_of_a_history_node(tmp_path):
+    outages = [
+        Outage(1, "kill", "etcd", 0, 3),
+        Outage(1, "kill", "etcd", 1, None),
+        Outage(3, "power_off", "checker", 0, None),
+    ]
+    with DirectoryStore(tmp_path / "store") as store, RecordedClusterRun(tmp_path, store) as run:
+        run.start_scenario(SETTINGS)
+        run.apply_outages(outages, [(2, partial(store.armed_defects.extend, WRITE_DEFECTS))])
+        run.check_failing_run()
