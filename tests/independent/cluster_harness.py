@@ -121,6 +121,9 @@ class RecordedClusterRun(RecordedRun):
 
     def apply_outages(self, outages, other_steps=()):
         """Run all (seconds, function) steps, timed from the start of the load, in any phase."""
+        self.interrupted_replicas |= {
+            REPLICAS[outage.index] for outage in outages if outage.role == "server"
+        }
         steps = [step for outage in outages for step in self._list_steps(outage)]
         self.wait_for_status(lambda status: status["phase"] not in (None, "starting", "prefill"))
         previous_seconds = 0

@@ -68,6 +68,7 @@ class RecordedRun(Run):
         self.record_directory = parent_directory / "record"
         self.record_directory.mkdir()
         self.store = store
+        self.interrupted_replicas = set()  # a finding may list these as unreachable
         environment = {
             **os.environ,
             "PYTHONPATH": f"{metadata_directory.parent}:{Path(__file__).parents[2]}",
@@ -197,4 +198,7 @@ class RecordedRun(Run):
             expected = {
                 name: "wrong" if name in injection.replicas else "correct" for name in REPLICAS
             }
-            assert states == expected, context
+            for name in self.interrupted_replicas:
+                if states.get(name) == "unreachable":
+                    expected[name] = "unreachable"
+            assert states == expected, (context, states)
