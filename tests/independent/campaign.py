@@ -14,6 +14,7 @@ import traceback
 from functools import partial
 from pathlib import Path
 
+from benchmarks.support.scenarios import merge_settings
 from tests.independent.cluster_harness import (
     MACHINE_INDEXES,
     SNAPSHOT_AGE_SECONDS,
@@ -25,6 +26,11 @@ from tests.independent.store import WRITE_DEFECTS, DirectoryStore
 
 DURATION_SECONDS = 14
 NODE_COUNTS = {"checker": 3, "client": 2, "coordinator": 1, "server": 5}
+# One shard receives enough records to fill chunk files, which hold 131,072 each.
+HIGH_RATE_SETTINGS = {
+    "checker": {"shard_count": 1},
+    "workload": {"block_writes_per_second": 5000, "write_blocks": [1, 1], "read_blocks": [1, 1]},
+}
 
 
 def draw_faults(generator, has_servers):
@@ -131,6 +137,8 @@ def run_seed(directory, seed, is_cluster):
         "checker": {"shard_count": generator.choice([0, 1, 5])},
         "workload": {"client_count": 6, "block_writes_per_second": 700},
     }
+    if seed % 8 == 4:
+        settings = merge_settings(settings, HIGH_RATE_SETTINGS)
     run_type = RecordedClusterRun if is_cluster else RecordedRun
     apply_faults = apply_cluster_outages if is_cluster else apply_local_faults
     with contextlib.ExitStack() as stack:

@@ -12,6 +12,7 @@ from functools import partial
 from tests.independent.harness import RecordedRun
 from tests.independent.store import REPLICAS
 from tests.support.machines import Machines
+from tests.support.namespaces import require_root
 from tests.support.runs import COMMAND, wait_until
 
 MACHINE_INDEXES = {"checker": [0, 1, 2], "client": [3, 4], "server": [5, 6, 7]}
@@ -40,6 +41,7 @@ class SupervisedMachines(Machines):
     """Starts each `stamphunt node` itself, so that a killed one stays down."""
 
     def __init__(self, directory):
+        require_root("etcd")
         roles = [[role] for role, indexes in MACHINE_INDEXES.items() for _ in indexes]
         super().__init__(directory, roles=roles)
         self.directory = directory

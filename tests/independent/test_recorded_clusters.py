@@ -4,12 +4,8 @@ from functools import partial
 
 from tests.independent.cluster_harness import Outage, RecordedClusterRun
 from tests.independent.store import WRITE_DEFECTS, DirectoryStore
-from tests.support.etcd import requires_etcd
-from tests.support.machines import requires_root
 
-pytestmark = [requires_root, requires_etcd]
-
-SETTINGS = {"duration": "14s"}
+SETTINGS = {"duration": "11s"}
 
 
 def test_reference_store_passes_while_machines_and_etcd_fail(tmp_path):
