@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from stamphunt.history import pair_map
-from stamphunt.history.jit import kernel, subroutine
+from stamphunt.history import byte_words, pair_map
+from stamphunt.history.jit import concurrent_kernel, kernel, subroutine
 from stamphunt.history.jsonl_parser import DEFECT_NAMES, NULL, TYPE_NAMES
 from stamphunt.history.pair_map import EMPTY
 from stamphunt.model.arrays import BoolArray, ByteArray, Int64Array, RecordArray
@@ -16,12 +16,14 @@ OPEN_READ, OPEN_WRITE, UNKNOWN_WRITE = range(3)
 
 EVENT_COLUMN_COUNT = 4  # text of its type and function, operation, address, value
 MAX_EVENTS_PER_BLOCK = 4
-MAX_LINE_BYTES = 256
+MAX_LINE_BYTES = 256  # with the bytes that are written past its end
 
 # Rows of the table of texts. An event's first text is `function + type`.
 _INVOKE, _OK, _FAIL, _INFO, _FENCE = range(5)
 _WRITE, _READ = 0, 5
 _FILE_TEXT, _BLOCK_TEXT, _VALUE_TEXT, _NULL_TEXT, _END_TEXT = range(10, 15)
+_TEXT_ROW_BYTES = 64
+_TEXT_WORDS = 6  # of the longest text
 
 
 def create_texts(layout: Layout) -> ByteArray:
@@ -39,7 +41,7 @@ def create_texts(layout: Layout) -> ByteArray:
         "}\n",
         *(f', "defect": "{name}"}}\n' for name in DEFECT_NAMES),
     ]
-    rows = b"".join((bytes([len(text)]) + text.encode()).ljust(64) for text in texts)
+    rows = b"".join((bytes([len(text)]) + text.encode()).ljust(_TEXT_ROW_BYTES) for text in texts)
     return np.frombuffer(bytearray(rows), np.uint8).reshape(len(texts), -1)
 
 
@@ -153,8 +155,9 @@ def expand_records(
 @subroutine
 def _write_text(output: ByteArray, end: int, texts: ByteArray, row: int) -> int:
     length = int(texts[row, 0])
-    for index in range(length):
-        output[np.uint64(end + index)] = texts[row, index + 1]
+    for index in range(_TEXT_WORDS):  # a constant count is faster than the exact one
+        word = byte_words.load_word(texts, row * _TEXT_ROW_BYTES + 1 + 8 * index)
+        byte_words.store_word(output, end + 8 * index, word)
     return end + length
 
 
@@ -163,17 +166,10 @@ def _write_integer(output: ByteArray, end: int, value: int) -> int:
     if value < 0:
         output[end] = ord("-")
         end, value = end + 1, -value
-    length, limit = 1, 10
-    while length < 19 and value >= limit:
-        length, limit = length + 1, limit * 10
-    remainder, ten = np.uint64(value), np.uint64(10)
-    for index in range(end + length - 1, end - 1, -1):
-        output[np.uint64(index)] = np.uint64(ord("0")) + remainder % ten
-        remainder //= ten
-    return end + length
+    return byte_words.write_digits(output, end, value)
 
 
-@kernel
+@concurrent_kernel
 def format_events(events: Int64Array, texts: ByteArray, output: ByteArray) -> int:
     """Return the number of bytes written to `output`."""
     end = 0

@@ -7,7 +7,7 @@ its invocation. A value that a read returns before any write of it gets a stamp 
 from enum import IntEnum
 
 from stamphunt.history import pair_map
-from stamphunt.history.jit import concurrent_kernel, subroutine
+from stamphunt.history.jit import concurrent_kernel, get_words, prefetch_word, subroutine
 from stamphunt.history.jsonl_parser import (
     BLOCK,
     DEFECT,
@@ -43,6 +43,7 @@ _STAMP_BASE = make_stamp(FIRST_CLIENT_WRITER, 0)
 _UNWRITTEN_STAMP_BASE = make_stamp(FIRST_CLIENT_WRITER + 1, 0)
 # Without its bytes, invalid content cannot be a legal mix. The judge never excuses this defect.
 _INVALID_BYTES = Defect.FOREIGN.value
+_PREFETCH_DISTANCE = 16
 
 
 class Problem(IntEnum):
@@ -66,9 +67,39 @@ def _add_value(values: Int64Array, cursor: Int64Array, token: int, process: int,
 
 
 @concurrent_kernel
+def assign_addresses(events: Int64Array, blocks: Int64Array, addresses: Int64Array) -> None:
+    """Fill `addresses` with each event's address. `blocks` maps (file, block) to it."""
+    for index in range(len(events)):
+        ahead = min(index + _PREFETCH_DISTANCE, len(events) - 1)
+        pair_map.prefetch_pair(blocks, events[ahead, FILE], events[ahead, BLOCK])
+        file, block = events[index, FILE], events[index, BLOCK]
+        slot = pair_map.find_slot(blocks, file, block)
+        if blocks[slot, 2] == EMPTY:
+            pair_map.insert_pair(blocks, slot, file, block, blocks[-1, 0])
+        addresses[index] = blocks[slot, 2]
+
+
+@subroutine
+def _prefetch_values(
+    events: Int64Array,
+    addresses: Int64Array,
+    value_rows: Int64Array,
+    values: Int64Array,
+    index: int,
+) -> None:
+    ahead = min(index + 2 * _PREFETCH_DISTANCE, len(events) - 1)
+    pair_map.prefetch_pair(value_rows, addresses[ahead], events[ahead, VALUE])
+    ahead = min(index + _PREFETCH_DISTANCE, len(events) - 1)
+    if events[ahead, TYPE] == OK and events[ahead, FUNCTION] != WRITE:
+        row = value_rows[pair_map.find_slot(value_rows, addresses[ahead], events[ahead, VALUE]), 2]
+        prefetch_word(get_words(values), row * VALUE_COLUMN_COUNT + INVOKE_LINE)
+        prefetch_word(get_words(values), row * VALUE_COLUMN_COUNT + OUTCOME)
+
+
+@concurrent_kernel
 def convert_events(
     events: Int64Array,
-    blocks: Int64Array,
+    addresses: Int64Array,
     open_operations: Int64Array,
     value_rows: Int64Array,
     values: Int64Array,
@@ -78,20 +109,16 @@ def convert_events(
 ) -> int:
     """Fill `records`, and `sources` with each record's event. Return the number of records.
 
-    The maps are: (file, block) to address; (process, address) to `2 * row + 1` for a write, or
-    `2 * line` for a read; (address, value) to its row in `values`. Stops at the first problem.
+    The maps are: (process, address) to `2 * row + 1` for a write, or `2 * line` for a read;
+    (address, value) to its row in `values`. Stops at the first problem.
     """
     count = 0
     for index in range(len(events)):
         kind, line = events[index, TYPE], events[index, LINE]
         process, value = events[index, PROCESS], events[index, VALUE]
         is_write = events[index, FUNCTION] == WRITE
-        slot = pair_map.find_slot(blocks, events[index, FILE], events[index, BLOCK])
-        if blocks[slot, 2] == EMPTY:
-            pair_map.insert_pair(
-                blocks, slot, events[index, FILE], events[index, BLOCK], blocks[-1, 0]
-            )
-        address = blocks[slot, 2]
+        address = addresses[index]
+        _prefetch_values(events, addresses, value_rows, values, index)
         open_slot = pair_map.find_slot(open_operations, process, address)
         opened = open_operations[open_slot, 2]
         is_open_write = opened != EMPTY and opened & 1 == 1

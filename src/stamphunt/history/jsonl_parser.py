@@ -7,7 +7,7 @@ heap: its first character (a quote for a string), its unescaped UTF-8 bytes, and
 
 import numpy as np
 
-from stamphunt.history import pair_map
+from stamphunt.history import byte_words, pair_map
 from stamphunt.history.jit import concurrent_kernel, hash_word, subroutine
 from stamphunt.history.pair_map import EMPTY
 from stamphunt.model.arrays import ByteArray, Int64Array
@@ -61,13 +61,6 @@ def _skip_spaces(data: ByteArray, index: int) -> int:
 
 
 @subroutine
-def _skip_digits(data: ByteArray, index: int) -> int:
-    while _ZERO <= _get_byte(data, index) <= _ZERO + 9:
-        index += 1
-    return index
-
-
-@subroutine
 def _read_code_unit(data: ByteArray, index: int) -> int:
     """Return the value of the escape `\\uXXXX` at `index`, or a negative number."""
     if data[index] != _BACKSLASH or data[index + 1] != ord("u"):
@@ -113,13 +106,10 @@ def _scan_string(data: ByteArray, index: int) -> tuple[int, int]:
     """Unescape the string at `index` in place. Return the index after it (or -1), and its end."""
     if _get_byte(data, index) != _QUOTE:
         return -1, -1
-    while True:
-        index += 1
-        byte = _get_byte(data, index)
-        if byte == _QUOTE:
-            return index + 1, index
-        if byte == _BACKSLASH or byte < 32:
-            return _unescape_string(data, index)
+    index = byte_words.skip_plain_text(data, index + 1)
+    if _get_byte(data, index) == _QUOTE:
+        return index + 1, index
+    return _unescape_string(data, index)
 
 
 @subroutine
@@ -152,16 +142,16 @@ def _scan_word(data: ByteArray, index: int) -> tuple[int, int]:
 def _scan_number(data: ByteArray, index: int) -> tuple[int, bool]:
     """Return the index after the number (or -1), and whether it is an integer."""
     start = index + (_get_byte(data, index) == _MINUS)
-    index = integer_end = _skip_digits(data, start)
+    index = integer_end = byte_words.skip_digits(data, start)
     if index == start or (_get_byte(data, start) == _ZERO and index > start + 1):
         return -1, False
     if _get_byte(data, index) == _DOT:
-        start, index = index + 1, _skip_digits(data, index + 1)
+        start, index = index + 1, byte_words.skip_digits(data, index + 1)
         if index == start:
             return -1, False
     if _get_byte(data, index) | 32 == ord("e"):
         start = index + 1 + (data[index + 1] == _MINUS or data[index + 1] == _PLUS)
-        index = _skip_digits(data, start)
+        index = byte_words.skip_digits(data, start)
         if index == start:
             return -1, False
     return index, index == integer_end
@@ -224,11 +214,8 @@ def _skip_value(data: ByteArray, index: int) -> int:
 def _intern_text(data: ByteArray, start: int, end: int, texts: Int64Array, heap: ByteArray) -> int:
     """`texts` maps (hash, collision number) to a heap offset. Its spare cell is the heap size."""
     digest = 0
-    for word_start in range(start, end, 7):
-        word = 0
-        for index in range(word_start, min(word_start + 7, end)):
-            word = word << 8 | _get_byte(data, index)
-        digest = hash_word(digest ^ word)
+    for index in range(start, end, 8):
+        digest = hash_word(digest ^ int(np.int64(byte_words.load_prefix(data, index, end - index))))
     collision_count = 0
     while True:
         slot = pair_map.find_slot(texts, digest, collision_count)
@@ -241,9 +228,12 @@ def _intern_text(data: ByteArray, start: int, end: int, texts: Int64Array, heap:
             texts[-1, 1] += end - start + 1
             pair_map.insert_pair(texts, slot, digest, collision_count, offset)
         length = 0
-        while start + length < end and _get_byte(heap, offset + length) == data[start + length]:
-            length += 1
-        if start + length == end and heap[offset + length] == TERMINATOR:
+        while start + length < end:
+            word = byte_words.load_prefix(data, start + length, end - start - length)
+            if word != byte_words.load_prefix(heap, offset + length, end - start - length):
+                break
+            length += 8
+        if start + length >= end and heap[offset + end - start] == TERMINATOR:
             return offset << 1 | 1
         collision_count += 1
 
@@ -254,9 +244,7 @@ def _convert_integer(data: ByteArray, start: int, end: int) -> int:
     is_negative = _get_byte(data, start) == _MINUS
     if end - start - is_negative > 18:
         return _INVALID
-    value = 0
-    for index in range(start + is_negative, end):
-        value = value * 10 + _get_byte(data, index) - _ZERO
+    value = byte_words.parse_digits(data, start + is_negative, end)
     return -2 * value if is_negative else 2 * value
 
 

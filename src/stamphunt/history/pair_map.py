@@ -7,7 +7,7 @@ caller reserves room first.
 
 import numpy as np
 
-from stamphunt.history.jit import hash_word, kernel, subroutine
+from stamphunt.history.jit import concurrent_kernel, get_words, hash_word, prefetch_word, subroutine
 from stamphunt.model.arrays import Int64Array
 
 EMPTY = -1
@@ -33,6 +33,13 @@ def reserve_entries(table: Int64Array, count: int) -> Int64Array:
 @subroutine
 def _get_home_slot(table: Int64Array, first: int, second: int) -> int:
     return int(hash_word(hash_word(first) ^ second)) & len(table) - 2
+
+
+@subroutine
+def prefetch_pair(table: Int64Array, first: int, second: int) -> None:
+    word = 3 * _get_home_slot(table, first, second)
+    prefetch_word(get_words(table), word)
+    prefetch_word(get_words(table), word + 8)
 
 
 @subroutine
@@ -67,7 +74,7 @@ def delete_slot(table: Int64Array, slot: int) -> None:
     table[slot, 2] = EMPTY
 
 
-@kernel
+@concurrent_kernel
 def _copy_entries(source: Int64Array, target: Int64Array) -> None:
     for row in range(len(source) - 1):
         first, second, value = source[row, 0], source[row, 1], source[row, 2]
