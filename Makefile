@@ -28,7 +28,8 @@ lint: .venv/installed-dev
 # Numba does not recompile a kernel when only a function that it calls has changed.
 .venv/compiled: .venv/installed $(shell find src -name '*.py')
 	find src -name '*.nb[ci]' -delete
-	$(BIN)/python -m stamphunt.cluster.warmup
+	$(BIN)/python -m compileall -q src
+	$(BIN)/python -m stamphunt.cli.warmup
 	touch $@
 
 .venv/installed-dev: .venv/installed

@@ -32,7 +32,7 @@ def check_history(arguments: Namespace) -> int:
 
 
 def print_history(arguments: Namespace) -> int:
-    from stamphunt.history.saved import export_history
+    from stamphunt.history.export import export_history
 
     with stop_on_closed_pipe():
         export_history(arguments.directory, sys.stdout.buffer)

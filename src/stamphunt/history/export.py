@@ -5,6 +5,8 @@ content IDs. A read of invalid bytes ends with `info` unless the run reported it
 bytes tell a legal mix of versions from a torn block.
 """
 
+import itertools
+from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO
 
@@ -16,6 +18,7 @@ from stamphunt.history.file_store import DamagedFileError
 from stamphunt.history.judge_types import Violation
 from stamphunt.history.pair_map import EMPTY, create_map, reserve_entries
 from stamphunt.history.pair_set import PairSet
+from stamphunt.history.pipeline import map_in_thread
 from stamphunt.history.saved_shard import SavedShard, open_saved_run
 from stamphunt.journal.client import HistoryLostError
 from stamphunt.model.arrays import Int64Array, RecordArray
@@ -30,22 +33,31 @@ _BLOCKS_PER_BATCH = 1 << 13
 def export_history(run_directory: Path, stream: BinaryIO) -> None:
     """A shard ends at its first lost record, and ConfigurationError is raised after the last."""
     spec, shards = open_saved_run(run_directory)
-    problems = [
-        problem for saved in shards if (problem := _export_shard(spec.layout, saved, stream))
-    ]
+    problems: list[str] = []
+    texts = (text for saved in shards for text in _format_shard(spec.layout, saved, problems))
+    # Another thread advances `texts`, while this one writes.
+    for text in map_in_thread(lambda _: next(texts, None), itertools.count()):
+        if text is None:
+            break
+        stream.write(text)
     if problems:
         raise ConfigurationError(f"the export is incomplete: {'; '.join(problems)}")
 
 
-def _export_shard(layout: Layout, saved: SavedShard, stream: BinaryIO) -> str | None:
+def _format_shard(layout: Layout, saved: SavedShard, problems: list[str]) -> Iterator[memoryview]:
     try:
-        exporter = _ShardExporter(layout, _read_invalid_reads(saved), stream)
+        exporter = ShardExporter(layout, _read_invalid_reads(saved))
     except DamagedFileError as error:
-        return str(error)
+        problems.append(str(error))
+        return
     for item in saved.read_log():
-        if isinstance(item, HistoryLostError) or not exporter.write_records(item):
-            return f"records of shard {saved.shard} are lost at position {exporter.position}"
-    return None
+        if not isinstance(item, HistoryLostError):
+            yield from exporter.format_records(item)
+        if isinstance(item, HistoryLostError) or exporter.has_gap:
+            problems.append(
+                f"records of shard {saved.shard} are lost at position {exporter.position}"
+            )
+            return
 
 
 def _read_invalid_reads(saved: SavedShard) -> PairSet:
@@ -79,24 +91,23 @@ class _ExtentSet:
         return self._bounds
 
 
-class _ShardExporter:
-    def __init__(self, layout: Layout, invalid_reads: PairSet, stream: BinaryIO) -> None:
+class ShardExporter:
+    def __init__(self, layout: Layout, invalid_reads: PairSet) -> None:
         self._invalid_reads = invalid_reads
-        self._stream = stream
         self._texts = kernels.create_texts(layout)
         self._numbers = np.zeros(WRITER_LIMIT, np.int64)
         self._operations = create_map()
         self._touched = create_map()
         self._prefill_begun = _ExtentSet()
         self._prefill_saved = _ExtentSet()
-        self._output = np.empty(0, np.uint8)
         self.position = 0
+        self.has_gap = False
 
-    def write_records(self, records: RecordArray) -> bool:
-        """Return False at a gap in a writer's numbers."""
+    def format_records(self, records: RecordArray) -> Iterator[memoryview]:
+        """Yield whole lines. At a gap in a writer's numbers, set `has_gap` and stop."""
         mask = np.zeros(len(records), np.bool_)
         count = kernels.select_first_occurrences(records, self._numbers, mask)
-        is_complete = count == len(records)
+        self.has_gap = count < len(records)
         kinds = records["kind"]
         is_result = (kinds == RecordKind.READ_RESULT) | (kinds == RecordKind.READ_LATE)
         indexes = np.flatnonzero(is_result & (records["content"] < 0))
@@ -110,12 +121,11 @@ class _ShardExporter:
         is_control = records["kind"] >= RecordKind.PREFILL_INTENT
         for part in np.split(records, np.flatnonzero(is_control[1:] != is_control[:-1]) + 1):
             if len(part) and part["kind"][0] >= RecordKind.PREFILL_INTENT:
-                self._apply_control_records(part)
+                yield from self._apply_control_records(part)
             elif len(part):
-                self._write_client_records(part)
-        return is_complete
+                yield from self._format_client_records(part)
 
-    def _apply_control_records(self, records: RecordArray) -> None:
+    def _apply_control_records(self, records: RecordArray) -> Iterator[memoryview]:
         kinds = records["kind"]
         self._prefill_begun.add_records(records[kinds <= RecordKind.PREFILL_ACKNOWLEDGED])
         self._prefill_saved.add_records(records[kinds == RecordKind.PREFILL_ACKNOWLEDGED])
@@ -133,9 +143,9 @@ class _ShardExporter:
             [RecordKind.READ_ABANDONED, RecordKind.WRITE_FENCED],
             RecordKind.WRITE_UNKNOWN,
         )
-        self._write_client_records(outcomes)
+        yield from self._format_client_records(outcomes)
 
-    def _write_client_records(self, records: RecordArray) -> None:
+    def _format_client_records(self, records: RecordArray) -> Iterator[memoryview]:
         batch_numbers = np.cumsum(records["count"], dtype=np.int64) // _BLOCKS_PER_BATCH
         for batch in np.split(records, np.flatnonzero(np.diff(batch_numbers)) + 1):
             block_count = int(batch["count"].sum())
@@ -151,7 +161,5 @@ class _ShardExporter:
                 self._prefill_saved.get_bounds(),
                 events,
             )
-            if len(self._output) < count * kernels.MAX_LINE_BYTES:
-                self._output = np.empty(2 * count * kernels.MAX_LINE_BYTES, np.uint8)
-            size = kernels.format_events(events[:count], self._texts, self._output)
-            self._stream.write(self._output[:size].data)
+            output = np.empty(count * kernels.MAX_LINE_BYTES, np.uint8)
+            yield output[: kernels.format_events(events[:count], self._texts, output)].data

@@ -92,7 +92,7 @@ def _mark_block(touched: Int64Array, address: int) -> bool:
     return not bits & bit
 
 
-@kernel
+@concurrent_kernel
 def expand_records(
     records: RecordArray,
     operations: Int64Array,

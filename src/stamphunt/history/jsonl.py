@@ -18,7 +18,8 @@ from stamphunt.history.ledger import MAX_DETAILED_FINDINGS
 from stamphunt.history.notes import summarize_violations
 from stamphunt.history.pair_map import create_map, reserve_entries
 from stamphunt.history.pair_set import PairSet
-from stamphunt.model.arrays import Int64Array
+from stamphunt.history.pipeline import map_in_thread
+from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.model.check_result import CheckResult, HistoryFinding, HistoryOperation, HistoryValue
 from stamphunt.model.content import SECTOR_SIZE, SEQUENCE_MASK, Defect
 from stamphunt.model.errors import ConfigurationError
@@ -66,8 +67,8 @@ def check_history_file(path: Path, consistency: Consistency = "regular") -> Chec
     """Raises ConfigurationError for an invalid file."""
     reader = EventReader(path)
     checker = _HistoryChecker(reader, consistency)
-    for events in reader.read_events():
-        checker.apply_events(events)
+    for chunk in map_in_thread(checker.convert_events, reader.read_events()):
+        checker.judge_records(*chunk)
     return checker.get_result()
 
 
@@ -84,7 +85,8 @@ class _HistoryChecker:
         self._counts: Counter[FindingKind] = Counter()
         self._details: list[tuple[Violation, list[int]]] = []  # with the event of the violation
 
-    def apply_events(self, events: Int64Array) -> None:
+    def convert_events(self, events: Int64Array) -> tuple[Int64Array, RecordArray, Int64Array]:
+        """Return the arguments of `judge_records`, with which this shares no state."""
         self._maps = [reserve_entries(table, len(events)) for table in self._maps]
         value_count = self._cursor[converter.VALUE_COUNT]
         if value_count + len(events) > len(self._values):
@@ -94,9 +96,11 @@ class _HistoryChecker:
         records = np.empty(2 * len(events), RECORD_DTYPE)
         sources = np.empty(len(records), np.int64)
         blocks, open_operations, value_rows = self._maps
+        addresses = np.empty(len(events), np.int64)
+        converter.assign_addresses(events, blocks, addresses)
         count = converter.convert_events(
             events,
-            blocks,
+            addresses,
             open_operations,
             value_rows,
             self._values,
@@ -107,10 +111,13 @@ class _HistoryChecker:
         if self._cursor[converter.PROBLEM]:
             raise self._create_error(events[self._cursor[converter.PROBLEM_EVENT]].tolist())
         self._operation_count += int(np.count_nonzero(events[:, parser.TYPE] == parser.INVOKE))
+        return events, records[:count], sources
 
+    def judge_records(self, events: Int64Array, records: RecordArray, sources: Int64Array) -> None:
+        """`sources` has the index of each record's event."""
         start = self._judge.position
         by_kind: dict[FindingKind, list[Violation]] = defaultdict(list)
-        for violation in self._judge.apply(records[:count]):
+        for violation in self._judge.apply(records):
             assert isinstance(violation, Violation)
             if violation.content < 0:
                 defect = Defect(events[sources[violation.position - start], parser.DEFECT])

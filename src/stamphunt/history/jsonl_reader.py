@@ -3,7 +3,6 @@
 import codecs
 import json
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NoReturn
 
@@ -11,6 +10,7 @@ import numpy as np
 
 from stamphunt.history import jsonl_parser as parser
 from stamphunt.history.pair_map import create_map, reserve_entries
+from stamphunt.history.pipeline import map_in_thread
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.check_result import HistoryValue
 from stamphunt.model.errors import ConfigurationError
@@ -96,6 +96,7 @@ def _find_parsable_end(chunk: bytes) -> int:
 class EventReader:
     def __init__(self, path: Path) -> None:
         self._path = path
+        self._line = 1  # the next one to parse
         self._texts = create_map()
         self._heap = np.empty(0, np.uint8)
 
@@ -116,27 +117,25 @@ class EventReader:
     def read_events(self) -> Iterator[Int64Array]:
         """Yield arrays with one row per event. Raises ConfigurationError at an invalid line.
 
-        While the caller works on one array, another thread parses the next chunk.
+        While the caller works on one array, another thread parses the next chunks.
         """
-        line = 1
-        events = np.empty((0, parser.COLUMN_COUNT), np.int64)
-        with ThreadPoolExecutor(1) as executor:
-            for chunk in self._read_chunks():
-                end = _find_parsable_end(chunk)
-                buffer = np.frombuffer(bytearray().join((chunk[:end], parser.PADDING)), np.uint8)
-                rows = self._reserve_memory(len(buffer))
-                parsing = executor.submit(
-                    parser.parse_lines, buffer, line, rows, self._texts, self._heap
-                )
-                yield events
-                count, next_line, is_invalid = parsing.result()
-                events = rows[:count]
-                if is_invalid or end < len(chunk):
-                    yield events
-                    text = chunk.split(b"\n")[next_line - line]
-                    raise self.create_error(next_line, _describe_invalid_line(text))
-                line = next_line
-        yield events
+        for events, error in map_in_thread(self._parse_chunk, self._read_chunks()):
+            yield events
+            if error:
+                raise error
+
+    def _parse_chunk(self, chunk: bytes) -> tuple[Int64Array, ConfigurationError | None]:
+        """Return the events before the first invalid line, and that line's error."""
+        end = _find_parsable_end(chunk)
+        buffer = np.frombuffer(bytearray().join((chunk[:end], parser.PADDING)), np.uint8)
+        rows, first_line = self._reserve_memory(len(buffer)), self._line
+        count, self._line, is_invalid = parser.parse_lines(
+            buffer, first_line, rows, self._texts, self._heap
+        )
+        if not is_invalid and end == len(chunk):
+            return rows[:count], None
+        text = chunk.split(b"\n")[self._line - first_line]
+        return rows[:count], self.create_error(self._line, _describe_invalid_line(text))
 
     def _read_chunks(self) -> Iterator[bytes]:
         """Yield whole lines, each with its newline. An oversized line is cut and yielded alone."""

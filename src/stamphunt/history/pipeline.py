@@ -1,25 +1,35 @@
 """Overlap the stages of a command whose kernels release the GIL."""
 
 from collections import deque
-from collections.abc import Generator, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
 Item = TypeVar("Item")
+Result = TypeVar("Result")
 
-_READ_AHEAD_ITEMS = 4
+_MAX_PENDING_ITEMS = 4
 
 
-def iterate_in_thread(items: Iterator[Item]) -> Generator[Item, None, None]:
-    """Advance `items`, which never yields None, a few steps ahead on another thread.
+def map_in_thread(function: Callable[[Item], Result], items: Iterable[Item]) -> Iterator[Result]:
+    """Like `map`, but one other thread calls `function`, a few items ahead of the consumer.
 
-    An exception is raised after the items that preceded it.
+    The consumer's thread advances `items`, so that a read that blocks can be interrupted. Results
+    and exceptions come in the same order as from `map`.
     """
     executor = ThreadPoolExecutor(1)
+    futures: deque[Future[Result]] = deque()
+    iterator = iter(items)
     try:
-        futures = deque(executor.submit(next, items, None) for _ in range(_READ_AHEAD_ITEMS))
-        while (item := futures.popleft().result()) is not None:
-            futures.append(executor.submit(next, items, None))
-            yield item
+        while True:
+            try:
+                futures.append(executor.submit(function, next(iterator)))
+            except Exception as error:
+                yield from (future.result() for future in futures)
+                if isinstance(error, StopIteration):
+                    return
+                raise
+            if len(futures) == _MAX_PENDING_ITEMS:
+                yield futures.popleft().result()
     finally:
         executor.shutdown(cancel_futures=True)

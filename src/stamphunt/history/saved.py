@@ -13,15 +13,15 @@ import numpy as np
 from stamphunt.history.events import EventLog
 from stamphunt.history.evidence import build_finding
 from stamphunt.history.export import export_history
-from stamphunt.history.file_store import DamagedFileError, FileStore
-from stamphunt.history.judge import Judge
-from stamphunt.history.judge_types import JudgeCounts, Note, Violation
+from stamphunt.history.file_store import DamagedFileError
+from stamphunt.history.judge_types import Note, Violation
 from stamphunt.history.ledger import FindingLedger, summarize_finding
 from stamphunt.history.lookup import OperationIndex
 from stamphunt.history.notes import decode_note, partition_violations, summarize_violations
 from stamphunt.history.operations import OperationFinder
 from stamphunt.history.pair_set import PairSet
-from stamphunt.history.saved_shard import SavedShard, open_saved_run
+from stamphunt.history.replay import replay_shards
+from stamphunt.history.saved_shard import open_saved_run
 from stamphunt.history.saving import save_history
 from stamphunt.history.shard_state import restore_judge
 from stamphunt.journal.archive import Archive
@@ -99,22 +99,15 @@ def check_saved_run(run_directory: Path, consistency: Consistency | None = None)
     spec, shards = open_saved_run(run_directory)
     consistency = consistency or spec.contract.consistency
     ledger = FindingLedger(spec.layout, spec.scenario.waivers)
-    doubts = []
-    operation_count = 0
     with tempfile.TemporaryDirectory(prefix="stamphunt-") as temporary_directory:
-        logs = []
-        for saved in shards:
-            directory = Path(temporary_directory, str(saved.shard))
-            (directory / "judge").mkdir(parents=True)
-            judge = Judge(spec.layout, consistency, directory / "judge")
-            logs.append(EventLog(FileStore(directory)))
-            doubts += _replay_shard(spec, saved, judge, logs[-1])
-            operation_count += _count_operations(judge.counts)
+        replays = replay_shards(spec, shards, consistency, Path(temporary_directory))
+        logs = [replay.events for replay in replays]
         is_same_contract = consistency == spec.contract.consistency
         for events, noted in [(log, _merge_notes(ledger, log, is_same_contract)) for log in logs]:
             _merge_violations(spec.layout, ledger, events, noted)
 
     groups = ledger.get_groups()
+    doubts = [doubt for replay in replays for doubt in replay.doubts]
     doubts += describe_unclassified(groups)
     failures = [group.describe_cause() for group in groups if group.waiver is None]
     waived = [
@@ -130,39 +123,9 @@ def check_saved_run(run_directory: Path, consistency: Consistency | None = None)
         reasons=[*failures, *doubts, *waived],
         consistency=consistency,
         finding_count=ledger.count,
-        operation_count=operation_count,
+        operation_count=sum(replay.operation_count for replay in replays),
         findings=ledger.get_sorted_findings(),
     )
-
-
-def _count_operations(counts: JudgeCounts) -> int:
-    writes = counts.writes_acknowledged + counts.writes_unknown + counts.writes_refused
-    return writes + counts.reads_judged + counts.reads_failed + counts.reads_abandoned
-
-
-def _replay_shard(spec: RunSpec, saved: SavedShard, judge: Judge, events: EventLog) -> list[str]:
-    """Return the reasons why the shard's history is incomplete."""
-    doubts: list[str] = []
-    try:
-        for item in saved.read_log():
-            if not isinstance(item, HistoryLostError):
-                events.append(judge.apply(item))
-                continue
-            if not doubts:
-                doubts.append(
-                    f"records of shard {saved.shard} are lost or damaged, "
-                    f"from position {judge.position}"
-                )
-            judge.skip_gap(item.resume_position)
-        checkpoint = saved.read_checkpoint()
-    except ConfigurationError as error:
-        return [str(error)]
-    identity = checkpoint.run_id, checkpoint.shard, checkpoint.position
-    if identity != (spec.layout.run_id, saved.shard, judge.position):
-        doubts.append(f"the log in {saved.directory} is not the one that this run saved")
-    if judge.history_lost and not doubts:
-        doubts.append(f"records of a writer are missing in shard {saved.shard}")
-    return doubts
 
 
 def _iterate_violations(events: EventLog) -> Iterator[list[Violation]]:

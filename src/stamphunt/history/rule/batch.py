@@ -5,7 +5,7 @@ An item is an index into the columns: `batch[SLOTS + item]` is the slot of one b
 
 import numpy as np
 
-from stamphunt.history.jit import Words, get_words, kernel, prefetch_word, subroutine
+from stamphunt.history.jit import Words, concurrent_kernel, get_words, prefetch_word, subroutine
 from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.model.records import RecordKind
 
@@ -63,7 +63,7 @@ def is_begin(kind: int) -> bool:
     return (kind == _INTENT) | (kind == _READ_BEGIN)
 
 
-@kernel
+@concurrent_kernel
 def collect_blocks(record_array: Int64Array, batch_array: Int64Array) -> tuple[int, int]:
     """Fill the batch, except SLOTS, from a prefix of the records. Return (records, blocks).
 

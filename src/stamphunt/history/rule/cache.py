@@ -8,7 +8,15 @@ value is the stamp. Any other idle block has one row for each of STORED_FIELDS o
 block that is not idle has one row that only makes scans find it: it is never evicted.
 """
 
-from stamphunt.history.jit import Words, get_words, hash_word, kernel, prefetch_word, subroutine
+from stamphunt.history.jit import (
+    Words,
+    concurrent_kernel,
+    get_words,
+    hash_word,
+    kernel,
+    prefetch_word,
+    subroutine,
+)
 from stamphunt.history.judge_types import UNFENCED_UNKNOWN, WRITE_OPEN
 from stamphunt.history.rule import heap as h
 from stamphunt.history.rule import versions
@@ -133,7 +141,7 @@ def store_block(heap: Words, slots: Words, dirty: Words, block: int, can_retire:
             versions.free_block(heap, block)
 
 
-@kernel
+@concurrent_kernel
 def add_addresses(
     slot_array: Int64Array, addresses: Int64Array, found_slots: Int64Array, missing: Int64Array
 ) -> int:
@@ -215,7 +223,7 @@ def store_rows(
     return row // ROW_WIDTH
 
 
-@kernel
+@concurrent_kernel
 def move_slots(
     heap_array: Int64Array, source_array: Int64Array, slot_array: Int64Array, should_evict: bool
 ) -> None:

@@ -3,7 +3,7 @@
 `apply_records` stops before each rare case that needs Python, with the block's state unchanged.
 """
 
-from stamphunt.history.jit import Words, get_words, kernel, subroutine
+from stamphunt.history.jit import Words, concurrent_kernel, get_words, subroutine
 from stamphunt.history.rule import batch as b
 from stamphunt.history.rule import cache, exclusive, prefetch, versions
 from stamphunt.history.rule import heap as h
@@ -163,7 +163,7 @@ def _save_cursor(cursor: Words, index: int, offset: int, item: int, block: int) 
     cursor[IS_HANDLED] = 0
 
 
-@kernel
+@concurrent_kernel
 def apply_records(
     heap_array: Int64Array,
     slot_array: Int64Array,
