@@ -1,6 +1,7 @@
 """Measure the judge on one core: its rate by workload, and its index as it grows."""
 
 import argparse
+import gc
 import json
 import statistics
 import tempfile
@@ -140,6 +141,7 @@ def main():
     parser.add_argument("--json", action="store_true")
     arguments = parser.parse_args()
     load_kernels()
+    gc.freeze()  # as in a node, which never collects the objects of its imports
     figures = measure_growth(arguments.directory, arguments.blocks)
     if arguments.operations:
         figures |= measure_rates(arguments.directory, arguments.operations, arguments.repeats)

@@ -1,6 +1,7 @@
 """The entry point. It maps every way in which a command can end to an exit code."""
 
 import ctypes
+import gc
 import importlib
 import os
 import sys
@@ -16,6 +17,12 @@ EXIT_USAGE_ERROR = 2
 EXIT_INTERNAL_ERROR = 4
 EXIT_INTERRUPTED = 130
 
+# These load kernels and process files. Unlike a run, they start no node that inherits settings.
+_BATCH_MODULES = ("decode", "explain", "history")
+_YOUNG_GENERATION_OBJECTS = 100_000
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+_MAX_REUSED_BUFFER_BYTES = 16 << 20
+
 
 def main() -> NoReturn:
     exit_code = EXIT_INTERNAL_ERROR
@@ -27,6 +34,7 @@ def main() -> NoReturn:
         exit_code = run_command_line(sys.argv[1:])
         _set_exit_code(exit_code)
     finally:
+        gc.freeze()  # collecting Numba's objects at shutdown would take a quarter of a second
         sys.exit(exit_code)
 
 
@@ -37,6 +45,8 @@ def run_command_line(argv: Sequence[str]) -> int:
         return EXIT_USAGE_ERROR if error.code else 0
     try:
         module, _, function = arguments.handler.partition(":")
+        if module in _BATCH_MODULES:
+            _configure_batch_memory()
         handler = getattr(importlib.import_module(f"stamphunt.cli.{module}"), function)
         exit_code: int = handler(arguments)
     except ConfigurationError as error:
@@ -49,6 +59,14 @@ def run_command_line(argv: Sequence[str]) -> int:
         print_message(f"{traceback.format_exc()}internal error: stamphunt failed, with no verdict")
         return EXIT_INTERNAL_ERROR
     return exit_code
+
+
+def _configure_batch_memory() -> None:
+    """Collect garbage rarely while Numba is imported, and reuse buffers without page faults."""
+    gc.set_threshold(_YOUNG_GENERATION_OBJECTS)
+    if set_option := getattr(ctypes.CDLL(None), "mallopt", None):  # only in glibc
+        set_option(_M_MMAP_THRESHOLD, _MAX_REUSED_BUFFER_BYTES)
+        set_option(_M_TRIM_THRESHOLD, 4 * _MAX_REUSED_BUFFER_BYTES)
 
 
 def _set_exit_code(exit_code: int) -> None:

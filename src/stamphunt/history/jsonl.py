@@ -67,8 +67,9 @@ def check_history_file(path: Path, consistency: Consistency = "regular") -> Chec
     """Raises ConfigurationError for an invalid file."""
     reader = EventReader(path)
     checker = _HistoryChecker(reader, consistency)
-    for chunk in map_in_thread(checker.convert_events, reader.read_events()):
-        checker.judge_records(*chunk)
+    chunks = map(checker.assign_addresses, reader.read_events())
+    for converted in map_in_thread(lambda chunk: checker.convert_events(*chunk), chunks):
+        checker.judge_records(*converted)
     return checker.get_result()
 
 
@@ -77,7 +78,8 @@ class _HistoryChecker:
         self._reader = reader
         self._consistency = consistency
         self._judge = Judge(_LAYOUT, consistency, None)
-        self._maps = [create_map() for _ in range(3)]
+        self._blocks = create_map()
+        self._maps = [create_map(), create_map()]  # open operations, and value rows
         self._values = np.empty((0, converter.VALUE_COLUMN_COUNT), np.int64)
         self._cursor = np.zeros(converter.CURSOR_SIZE, np.int64)
         self._operation_count = 0
@@ -85,8 +87,16 @@ class _HistoryChecker:
         self._counts: Counter[FindingKind] = Counter()
         self._details: list[tuple[Violation, list[int]]] = []  # with the event of the violation
 
-    def convert_events(self, events: Int64Array) -> tuple[Int64Array, RecordArray, Int64Array]:
-        """Return the arguments of `judge_records`, with which this shares no state."""
+    def assign_addresses(self, events: Int64Array) -> tuple[Int64Array, Int64Array]:
+        self._blocks = reserve_entries(self._blocks, len(events))
+        addresses = np.empty(len(events), np.int64)
+        converter.assign_addresses(events, self._blocks, addresses)
+        return events, addresses
+
+    def convert_events(
+        self, events: Int64Array, addresses: Int64Array
+    ) -> tuple[Int64Array, RecordArray, Int64Array]:
+        """It shares no state with `assign_addresses` and `judge_records`, which run meanwhile."""
         self._maps = [reserve_entries(table, len(events)) for table in self._maps]
         value_count = self._cursor[converter.VALUE_COUNT]
         if value_count + len(events) > len(self._values):
@@ -95,9 +105,7 @@ class _HistoryChecker:
             self._values = values
         records = np.empty(2 * len(events), RECORD_DTYPE)
         sources = np.empty(len(records), np.int64)
-        blocks, open_operations, value_rows = self._maps
-        addresses = np.empty(len(events), np.int64)
-        converter.assign_addresses(events, blocks, addresses)
+        open_operations, value_rows = self._maps
         count = converter.convert_events(
             events,
             addresses,

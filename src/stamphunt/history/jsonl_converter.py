@@ -80,9 +80,10 @@ def assign_addresses(events: Int64Array, blocks: Int64Array, addresses: Int64Arr
 
 
 @subroutine
-def _prefetch_values(
+def _prefetch_entries(
     events: Int64Array,
     addresses: Int64Array,
+    open_operations: Int64Array,
     value_rows: Int64Array,
     values: Int64Array,
     index: int,
@@ -90,6 +91,7 @@ def _prefetch_values(
     ahead = min(index + 2 * _PREFETCH_DISTANCE, len(events) - 1)
     pair_map.prefetch_pair(value_rows, addresses[ahead], events[ahead, VALUE])
     ahead = min(index + _PREFETCH_DISTANCE, len(events) - 1)
+    pair_map.prefetch_pair(open_operations, events[ahead, PROCESS], addresses[ahead])
     if events[ahead, TYPE] == OK and events[ahead, FUNCTION] != WRITE:
         row = value_rows[pair_map.find_slot(value_rows, addresses[ahead], events[ahead, VALUE]), 2]
         prefetch_word(get_words(values), row * VALUE_COLUMN_COUNT + INVOKE_LINE)
@@ -118,7 +120,7 @@ def convert_events(
         process, value = events[index, PROCESS], events[index, VALUE]
         is_write = events[index, FUNCTION] == WRITE
         address = addresses[index]
-        _prefetch_values(events, addresses, value_rows, values, index)
+        _prefetch_entries(events, addresses, open_operations, value_rows, values, index)
         open_slot = pair_map.find_slot(open_operations, process, address)
         opened = open_operations[open_slot, 2]
         is_open_write = opened != EMPTY and opened & 1 == 1

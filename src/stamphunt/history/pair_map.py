@@ -11,6 +11,7 @@ from stamphunt.history.jit import concurrent_kernel, get_words, hash_word, prefe
 from stamphunt.model.arrays import Int64Array
 
 EMPTY = -1
+_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
 def create_map(capacity: int = 16) -> Int64Array:
@@ -32,7 +33,7 @@ def reserve_entries(table: Int64Array, count: int) -> Int64Array:
 
 @subroutine
 def _get_home_slot(table: Int64Array, first: int, second: int) -> int:
-    return int(hash_word(hash_word(first) ^ second)) & len(table) - 2
+    return int(hash_word(int(np.int64(np.uint64(first) * _MULTIPLIER)) ^ second)) & len(table) - 2
 
 
 @subroutine

@@ -245,6 +245,31 @@ def move_slots(
             heap[block + h.SLOT] = slot
 
 
+@kernel
+def list_used_slots(heap_array: Int64Array, slot_array: Int64Array, found: Int64Array) -> int:
+    """Store the row in `slot_array` of each operation's block, and return their count."""
+    heap, slots, output = get_words(heap_array), get_words(slot_array), get_words(found)
+    count = 0
+    for bucket in range(heap[h.BUCKETS], heap[h.BUCKETS] + heap[h.BUCKET_MASK] + 1):
+        node = heap[bucket]
+        while node:
+            if heap[node + h.ADDRESS] != h.WRITER_ADDRESS:
+                output[count] = heap[heap[node + h.BLOCK] + h.SLOT] // SLOT_SIZE
+                count += 1
+            node = heap[node + h.CHAIN]
+    writer = heap[h.WRITERS]
+    while writer:
+        link = heap[writer + h.OPEN_LIST + h.NEXT]
+        while link != writer + h.OPEN_LIST:
+            node = link - h.WRITER_LINK
+            if not heap[node + h.BLOCK]:
+                output[count] = find_slot(slots, heap[node + h.ADDRESS]) // SLOT_SIZE
+                count += 1
+            link = heap[link + h.NEXT]
+        writer = heap[writer + h.NEXT_WRITER]
+    return count
+
+
 @subroutine
 def _emit_stamp(stamps: Words, capacity: int, count: int, stamp: int) -> int:
     if count < capacity:

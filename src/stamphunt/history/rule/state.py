@@ -106,8 +106,14 @@ class JudgeState:
 
     def get_active_slots(self) -> Int64Array:
         """Return the slots of active blocks and of exclusive operations."""
-        slots = self.slots[1:]
-        active: Int64Array = slots[np.flatnonzero(slots[:, cache.SLOT_FLAGS] & cache.IN_HEAP)]
+        rows = np.empty(self.heap[h.NODE_COUNT], np.int64)
+        rows = np.sort(rows[: cache.list_used_slots(self.heap, self.slots, rows)])
+        active: Int64Array = self.slots[rows[np.diff(rows, prepend=0) > 0]]
+        if np.count_nonzero(active[:, cache.SLOT_FLAGS] & cache.ACTIVE) < self.heap[h.BLOCK_COUNT]:
+            # A block with neither a version nor a read is found only by a scan of the cache.
+            active = self.slots[1:][
+                np.flatnonzero(self.slots[1:, cache.SLOT_FLAGS] & cache.IN_HEAP)
+            ]
         return active
 
     def restore_memory(self, heap: Int64Array, active_slots: Int64Array) -> None:
