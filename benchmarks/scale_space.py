@@ -3,9 +3,10 @@
 * `sparse`: whole runs on the reference store, at two write volumes and two sizes of the address
   space. The written blocks are real bytes, and the rest of each file is a hole.
 * `prefilled`: the final audit and the read-back of a full prefill, after generated writes.
+* `written`: the same without a prefill.
 * `rounds`: audit rounds during 20,000 generated block writes/s, without a prefill.
 
-In the last two, no block is stored or read. Three history nodes, the auditor and all messages are
+In the last three, no block is stored or read. Three history nodes, the auditor and all messages are
 real. The 400 scanners and 200 read-back processes answer at once, from a table of the writes.
 """
 
@@ -36,8 +37,9 @@ from stamphunt.audit.investigator import Investigator
 from stamphunt.audit.scope import Extents
 from stamphunt.audit.warmup import load_kernels
 from stamphunt.history.collector import FindingCollector
-from stamphunt.history.protocol import EXPORT_CHECKPOINT, PING
+from stamphunt.history.protocol import EXPORT_CHECKPOINT
 from stamphunt.journal.settings import Settings
+from stamphunt.model.histogram import get_percentile_ms
 from stamphunt.model.records import RecordKind, make_control_record
 from stamphunt.model.scenario import MIB, AuditSettings, Contract, Scenario, WorkloadSettings
 from tests.support.audit import ManualTimeline
@@ -51,7 +53,7 @@ from tests.support.nodes import create_spec
 
 FILE_COUNT = 256
 SPARSE_RUNS = [("8TiB", 1000), ("8TiB", 4000), ("8GiB", 4000)]  # file size, block writes/s
-CASES = ["sparse", "prefilled", "rounds"]
+CASES = ["sparse", "prefilled", "written", "rounds"]
 HEAL_WINDOW_SECONDS = 5.0
 ROUND_SECONDS = 14.4  # between the rounds of one replica set, with 400 sets and 6 shards
 WRITES_PER_SECOND = 20_000
@@ -203,27 +205,27 @@ async def measure_final_audit(run):
 
 
 async def measure_load(run, seconds):
-    """Return the CPU share of one judge, and how long its event loop delays a ping."""
-    cluster, delays = run.cluster, []
+    """Return the CPU share of one judge, and the judge lag p99 in milliseconds."""
+
+    async def get_lag_histogram():
+        statuses = await asyncio.gather(*map(run.cluster.history.get_status, run.cluster.indexes))
+        return sum(status.lag_histogram for status in statuses)
+
+    histogram = await get_lag_histogram()
     started_at, judge_seconds = time.monotonic(), run.get_judge_cpu_seconds()
-    total_count = run.write_count + seconds * WRITES_PER_SECOND
-    load = asyncio.create_task(run.append_writes(total_count, WRITES_PER_SECOND))
-    while not (await asyncio.wait([load], timeout=0.02))[0]:
-        sent_at = time.monotonic()
-        await cluster.context.network.call("judge-0", PING, None, 60)
-        delays.append(time.monotonic() - sent_at)
-    await load
+    await run.append_writes(run.write_count + seconds * WRITES_PER_SECOND, WRITES_PER_SECOND)
     share = (run.get_judge_cpu_seconds() - judge_seconds) / (time.monotonic() - started_at)
-    return round(share, 3), round(1000 * float(np.quantile(delays, 0.99)), 1)
+    return round(share, 3), round(get_percentile_ms(await get_lag_histogram() - histogram, 99), 1)
 
 
 async def measure_rounds(run):
-    idle_share, idle_delay = await measure_load(run, 5)
+    await run.cluster.history.wait_for_judges()
+    idle_share, idle_lag = await measure_load(run, 5)
     async with run.start_auditor() as (auditor, ledger):
         rounds = asyncio.create_task(auditor.run_rounds())
         await measure_load(run, HEAL_WINDOW_SECONDS + ROUND_SECONDS - 1)
         audited_bytes = sum(auditor.get_progress().audited_bytes_by_server.values())
-        share, delay = await measure_load(run, 2 * ROUND_SECONDS)
+        share, lag = await measure_load(run, 2 * ROUND_SECONDS)
         audited_bytes = sum(auditor.get_progress().audited_bytes_by_server.values()) - audited_bytes
         rounds.cancel()
     assert not ledger.count
@@ -235,8 +237,8 @@ async def measure_rounds(run):
         "judge_cores_without_rounds": idle_share,
         "judge_cores_with_rounds": share,
         "judge_us_per_audited_block": round(1e6 * judge_seconds / block_count, 2),
-        "ping_p99_ms_without_rounds": idle_delay,
-        "ping_p99_ms_with_rounds": delay,
+        "lag_p99_ms_without_rounds": idle_lag,
+        "lag_p99_ms_with_rounds": lag,
     }
 
 
@@ -247,16 +249,14 @@ async def measure_simulated(directory, case, options, report):
             await run.append_prefill()
         for write_count in options.writes:
             await run.append_writes(write_count)
-            report(await (measure_final_audit(run) if is_prefilled else measure_rounds(run)))
-        if not is_prefilled:
-            report(await measure_final_audit(run))
+            report(await (measure_rounds if case == "rounds" else measure_final_audit)(run))
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="*", metavar="CASE", help=", ".join(CASES))
     parser.add_argument("--writes", type=int, nargs="+", default=[0, 10_000_000])
-    parser.add_argument("--space-tib", type=int, default=2048, help="of prefilled and rounds")
+    parser.add_argument("--space-tib", type=int, default=2048, help="not for sparse")
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()
     if unknown := set(options.cases) - set(CASES):

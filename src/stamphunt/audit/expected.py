@@ -1,10 +1,9 @@
 """The history's side of the audit, in each judge process.
 
-A search yields to the judge between steps. That is safe, because a block that is unchanged since a
-generation at some position was also unchanged at every earlier one.
+A search lets the judge apply records between its steps. That is safe, because a block that is
+unchanged since a generation at some position was also unchanged at every earlier one.
 """
 
-import asyncio
 import time
 from collections.abc import AsyncIterator
 from weakref import WeakKeyDictionary
@@ -33,6 +32,7 @@ from stamphunt.runtime.context import NodeContext
 # One step holds the event loop for a few milliseconds; see journal/scale-expected-trees.md.
 _STEP_EXTENTS = 1 << 10
 _STEP_BLOCKS = 1 << 12
+_MAX_LISTED_EXTENT_BLOCKS = 16  # on average
 _MAX_SEARCH_SECONDS = 1.0
 
 
@@ -80,7 +80,7 @@ class _ExpectedTreeService:
 
     async def _build_tree(self, request: ExpectedRequest) -> ExpectedTree:
         addresses, contents, left_out = [NO_ADDRESSES], [NO_ADDRESSES], [NO_ADDRESSES]
-        async for part in self._iterate_addresses(request.shard, request.fence, request.scope, 0):
+        async for part in self._iterate_candidates(request.shard, request.fence, request.scope):
             judge = await self._service.get_judge(request.shard, request.fence)
             states = judge.get_block_states(part)
             is_exact = select_quiet(states, request.generation) & (np.diff(states.offsets) == 1)
@@ -96,12 +96,25 @@ class _ExpectedTreeService:
     async def _get_states(self, request: StatesRequest) -> ShardStates:
         parts, is_lost = [], False
         for start in range(0, len(request.addresses), _STEP_BLOCKS):
-            if start:
-                await asyncio.sleep(0)
             judge = await self._service.get_judge(request.shard, request.min_position)
             parts.append(judge.get_block_states(request.addresses[start : start + _STEP_BLOCKS]))
             is_lost |= judge.history_lost
         return ShardStates(concatenate_states(parts), is_lost)
+
+    async def _iterate_candidates(
+        self, shard: int, min_position: int, scope: Scope
+    ) -> AsyncIterator[Int64Array]:
+        """Yield ascending blocks of `scope` that include the written ones."""
+        if scope.extents.count_blocks() > _MAX_LISTED_EXTENT_BLOCKS * len(scope.extents):
+            async for part in self._iterate_addresses(shard, min_position, scope, 0):
+                yield part
+            return
+        # Such a scope is a list of written blocks, so a search would only repeat their lookup.
+        addresses = scope.extents.get_addresses()
+        is_own = self._layout.get_shard(addresses) == shard
+        addresses = addresses[is_own & scope.units.contains(addresses)]
+        for start in range(0, len(addresses), _STEP_BLOCKS):
+            yield addresses[start : start + _STEP_BLOCKS]
 
     async def _iterate_addresses(
         self, shard: int, min_position: int, scope: Scope, changed_since: int
@@ -131,8 +144,7 @@ class _ExpectedTreeService:
                 addresses = addresses[Scope(step, units).contains(addresses)]
             if len(addresses):
                 yield addresses
-            if len(extents := extents.clip(end, ADDRESS_LIMIT)):
-                await asyncio.sleep(0)
+            extents = extents.clip(end, ADDRESS_LIMIT)
 
     def _get_partition(self, judge: Judge, units: Units) -> AddressPartition:
         partition = self._partitions.get(judge)

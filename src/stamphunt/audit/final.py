@@ -20,6 +20,7 @@ from stamphunt.audit.sweep import HostPool, Sweep
 from stamphunt.model.run import RunSpec
 
 _TICK_SECONDS = 0.1
+_SWEEPS_PER_TICK = 400  # with more sweeps, the scheduler checks them less often
 _MAX_RESTARTS = 10  # of one sweep; a server that keeps crashing must not postpone the verdict
 _MAX_REASONS = 20
 _POLLS_PER_TIMEOUT = 20
@@ -147,8 +148,9 @@ class FinalAudit:
                 if self._update_sweeps(group, generation):
                     self.is_complete = True
                     return
+            tick_count = min(1 + len(self.sweeps) // _SWEEPS_PER_TICK, 10)
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_TICK_SECONDS):
+                async with asyncio.timeout(tick_count * _TICK_SECONDS):
                     await self._wakeup.wait()
 
     def _create_sweeps(self) -> None:
