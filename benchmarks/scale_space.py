@@ -255,7 +255,7 @@ async def measure_simulated(directory, case, options, report):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="*", metavar="CASE", help=", ".join(CASES))
-    parser.add_argument("--writes", type=int, nargs="+", default=[0, 10_000_000])
+    parser.add_argument("--writes", type=int, nargs="+", default=[10_000_000])
     parser.add_argument("--space-tib", type=int, default=2048, help="not for sparse")
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()

@@ -7,7 +7,7 @@ import time
 import pytest
 from msgspec import structs
 
-from stamphunt.audit import sweep
+from stamphunt.audit import expected, sweep
 from stamphunt.history.judge import Judge
 from stamphunt.model.layout import make_address
 from stamphunt.model.records import RecordKind
@@ -174,6 +174,24 @@ async def test_process_that_dies_during_the_audit_costs_only_time(tmp_path, monk
         progress = await task
     assert (progress.is_complete, progress.pending_reasons) == (True, [])
     assert cluster.list_findings() == [("replica_mismatch", item, [0]) for item in addresses]
+
+
+async def test_judge_without_temporary_files_is_replaced_by_another(tmp_path, monkeypatch):
+    initialize = expected._ExpectedTreeService.__init__
+
+    def remove_directory(self, context, service):
+        initialize(self, context, service)
+        if context.index == 0:
+            self._directory = tmp_path / "absent"
+
+    monkeypatch.setattr(expected._ExpectedTreeService, "__init__", remove_directory)
+    options = {"file_blocks": 1 << 31, "unit_blocks": 256, "prefill_fraction": 0}
+    async with start_cluster(
+        tmp_path, replica_sets=TWO_SETS, final_timeout=FINAL_TIMEOUT, **options
+    ) as cluster:
+        await cluster.write(7, servers=[])
+        assert (await cluster.run_final()).is_complete
+    assert cluster.list_findings() == [("lost_write", 7, [0, 1, 2])]
 
 
 async def test_lost_history_allows_only_findings_that_need_none(tmp_path, monkeypatch):

@@ -25,6 +25,7 @@ from stamphunt.audit.slots import serve_trees
 from stamphunt.audit.tree import HashTree, get_baseline
 from stamphunt.history.judge import Judge
 from stamphunt.history.judge_types import WRITE_OPEN, BlockStates, concatenate_states
+from stamphunt.history.protocol import JudgeUnavailableError
 from stamphunt.history.service import JudgeService
 from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.runtime.context import NodeContext
@@ -133,8 +134,7 @@ class _ExpectedTreeService:
             step = Extents(extents.starts[:_STEP_EXTENTS], extents.ends[:_STEP_EXTENTS])
             start, end = int(step.starts[0]), int(step.ends[-1])
             if is_partitioned:
-                partition = self._get_partition(judge, units)
-                addresses, end = partition.read_addresses(judge, start, end, units)
+                addresses, end = self._read_partition(judge, start, end, units)
             else:
                 addresses = judge.scan_addresses(
                     step.starts, step.ends, changed_since, _STEP_BLOCKS
@@ -146,8 +146,14 @@ class _ExpectedTreeService:
                 yield addresses
             extents = extents.clip(end, ADDRESS_LIMIT)
 
-    def _get_partition(self, judge: Judge, units: Units) -> AddressPartition:
+    def _read_partition(
+        self, judge: Judge, start: int, end: int, units: Units
+    ) -> tuple[Int64Array, int]:
         partition = self._partitions.get(judge)
-        if partition is None or partition.geometry != get_geometry(units):
-            partition = self._partitions[judge] = AddressPartition(self._directory, units)
-        return partition
+        try:
+            if partition is None or partition.geometry != get_geometry(units):
+                partition = self._partitions[judge] = AddressPartition(self._directory, units)
+            return partition.read_addresses(judge, start, end, units)
+        except OSError as error:
+            self._partitions.pop(judge, None)
+            raise JudgeUnavailableError(f"cannot use {self._directory}: {error}") from error
