@@ -15,7 +15,7 @@ def compute_group_interval(client_count: int) -> float:
     A wake-up costs far more than a request, so the groups of all clients together are bounded. See
     journal/client-batching.md.
     """
-    return min(max(client_count / _GROUPS_PER_SECOND, 0.01), 1.0)
+    return min(max(client_count / _GROUPS_PER_SECOND, 0.02), 1.0)
 
 
 class ArrivalSchedule:
