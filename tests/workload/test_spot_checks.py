@@ -92,6 +92,28 @@ async def test_damage_at_rest_is_quarantined_before_a_write_erases_it(tmp_path):
         assert len(erased) <= 24
 
 
+async def test_replica_that_lags_is_polled_and_its_delay_is_learned(tmp_path):
+    def apply_late(call):
+        call.finish()
+        if call.is_write:
+            blocks = {address: rig.store.blocks[address] for address in call.addresses}
+            asyncio.get_running_loop().call_later(0.3, replica.blocks.update, blocks)
+
+    def record_read(path, offset, length):
+        ranges.append((path, offset, length))
+        return ScriptedReplica.read_cached(replica, path, offset, length)
+
+    ranges = []
+    async with run_checked_load(tmp_path, host_count=1, file_size=1 << 24) as (rig, _, _):
+        checker, replica = rig.relays["relay-0"].spot_checker, rig.open_replica(0)
+        replica.blocks = dict(rig.store.blocks)
+        rig.store.handle_call = apply_late
+        await rig.wait_until(lambda: checker.delay_seconds > 0.3)
+        replica.read_cached = record_read
+        await rig.wait_until(lambda: len(ranges) > 500)
+    assert len(set(ranges)) < len(ranges) / 2
+
+
 async def test_rare_writes_are_not_checked(tmp_path):
     async with run_checked_load(tmp_path, file_size=1 << 40, zipf_exponent=0.0) as (rig, _, _):
         await rig.wait_for_calls(100)

@@ -56,9 +56,9 @@ _QUARANTINE_BURST = 20
 _MIN_INTERVAL_SECONDS = 0.005
 _FIRST_RECHECK_SECONDS = 0.05
 _MAX_DELAY_SECONDS = 2.0
-# The delay settles where about 1 in 100 checks finds that it came too early.
-_DELAY_GROWTH = 1.3
-_DELAY_DECAY = 0.997
+# The delay is a multiple of the longest time for which a write was recently seen to be incomplete.
+_DELAY_MARGIN = 1.3
+_DELAY_DECAY = 0.997  # per check
 
 
 class _Check(NamedTuple):
@@ -66,6 +66,7 @@ class _Check(NamedTuple):
     block_count: int
     stamp: int | None  # None before the write
     delay_seconds: float  # the store's delay when the check began
+    started_at: float
 
 
 class TokenBucket:
@@ -192,7 +193,7 @@ class SpotChecker:
             wait_seconds = _BATCH_SECONDS if stamp is None else 0.0
             self._forwarder.add_item(next_hop, (address, block_count, stamp), wait_seconds)
         elif tokens.take_tokens(self._get_cost(block_count)):
-            check = _Check(address, block_count, stamp, self.delay_seconds)
+            check = _Check(address, block_count, stamp, self.delay_seconds, time.monotonic())
             self._start_task(self._check_range(check))
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
@@ -219,7 +220,7 @@ class SpotChecker:
 
     async def _find_suspects(self, check: _Check) -> set[int]:
         """Return the blocks with invalid bytes, or with the same disagreement in two reads."""
-        address, block_count, stamp, delay_seconds = check
+        address, block_count, stamp, delay_seconds, _ = check
         servers = self._get_servers(address, self._faulty_servers)
         if stamp is None:
             first = await self._reads.read_range(servers, address, block_count, _BATCH_SECONDS)
@@ -236,12 +237,13 @@ class SpotChecker:
             self._aim_read(check, first)
         if not any(map(_is_suspect, first.values())):
             return set()
+        incomplete_at = time.monotonic()
         await asyncio.sleep(max(delay_seconds, _MIN_INTERVAL_SECONDS))
         second = await self._reads.read_range(
             healthy, address, block_count, delay_seconds / _READS_PER_DELAY
         )
         if any(_is_complete(second[b], stamp) and _is_suspect(first[b]) for b in second):
-            self._increase_delay(check)
+            self._increase_delay(check, incomplete_at)
         return {
             block
             for block, found in second.items()
@@ -253,19 +255,21 @@ class SpotChecker:
 
         The delay is an upper bound. A single read at its end would often come after the next write.
         """
-        address, block_count, stamp, delay_seconds = check
+        address, block_count, stamp, delay_seconds, started_at = check
         self.delay_seconds *= _DELAY_DECAY
         if delay_seconds < _MIN_INTERVAL_SECONDS:
             return await self._reads.read_range(servers, address, block_count, 0.0)
-        deadline = time.monotonic() + delay_seconds
         interval = max(delay_seconds / _READS_PER_DELAY, _MIN_INTERVAL_SECONDS)
+        incomplete_at = None
         while True:
             contents = await self._reads.read_range(servers, address, block_count, interval)
-            if (
-                time.monotonic() >= deadline
-                or any(min(found.values()) < 0 for found in contents.values())
-                or all(_is_complete(found, stamp) for found in contents.values())
-            ):
+            if not contents or any(min(found.values()) < 0 for found in contents.values()):
+                return contents
+            if all(_is_complete(found, stamp) for found in contents.values()):
+                if incomplete_at and not any(server in self._healing_servers for server in servers):
+                    self._increase_delay(check, incomplete_at)
+                return contents
+            if (incomplete_at := time.monotonic()) >= started_at + delay_seconds:
                 return contents
 
     def _aim_read(self, check: _Check, contents: ReplicaContents) -> None:
@@ -283,10 +287,14 @@ class SpotChecker:
         elif others:
             self._hints.add_recent_writes([(check.address, check.block_count)])
 
-    def _increase_delay(self, check: _Check) -> None:
-        """`check` came too early. Concurrent ones must not compound the increase."""
-        delay = check.delay_seconds * _DELAY_GROWTH + _MIN_INTERVAL_SECONDS
-        self.delay_seconds = min(max(self.delay_seconds, delay), _MAX_DELAY_SECONDS)
+    def _increase_delay(self, check: _Check, incomplete_at: float) -> None:
+        """The write of `check` has reached all replicas, after time `incomplete_at`.
+
+        One step is limited, because the cause may have been a fault that was not known yet.
+        """
+        delay = _DELAY_MARGIN * (incomplete_at - check.started_at) + _MIN_INTERVAL_SECONDS
+        limit = min(2 * check.delay_seconds + _FIRST_RECHECK_SECONDS, _MAX_DELAY_SECONDS)
+        self.delay_seconds = max(self.delay_seconds, min(delay, limit))
 
     async def _hold_blocks(self, suspects: set[int], check: _Check) -> None:
         """Renew the quarantine of `suspects`, and end it for those whose replicas agree."""
@@ -298,6 +306,7 @@ class SpotChecker:
                 await self._network.call(COORDINATOR, QUARANTINE, update, _CALL_TIMEOUT_SECONDS)
             if not update.held or time.monotonic() > deadline:
                 return
+            incomplete_at = time.monotonic()
             await asyncio.sleep(interval)
             interval = min(2 * interval, QUARANTINE_LEASE_SECONDS / 4)
             first, last = update.held[0], update.held[-1]
@@ -305,7 +314,7 @@ class SpotChecker:
             found = await self._reads.read_range(servers, first, last - first + 1, interval / 4)
             released = [block for block in update.held if found and not _is_suspect(found[block])]
             if any(_is_complete(found[block], check.stamp) for block in released):
-                self._increase_delay(check)
+                self._increase_delay(check, incomplete_at)
             update = QuarantineUpdate(sorted(set(update.held) - set(released)), released)
 
     def _get_servers(self, address: int, excluded: Collection[int] = ()) -> list[int]:
