@@ -252,8 +252,7 @@ def _draw_range(
     address, is_rare = 0, bool(rank >= settings["first_rare_rank"])
     # An avoided rank moves to its block under the next permutation. This keeps the rate and the
     # skew, and the last attempt is used in any case, so that no set of faults stops the load.
-    alias = draw_integer(generator, 0, 8 // (rank + 1) - 1) if rank < 4 else 0
-    for attempt in range(100 * alias, 100 * alias + _STEERING_ATTEMPTS):
+    for attempt in range(_STEERING_ATTEMPTS):
         address = _locate_range(settings, rank, attempt, lead, count)
         if kind == READ or not settings["is_steered"]:
             return address, count, is_rare
