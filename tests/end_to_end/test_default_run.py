@@ -18,6 +18,8 @@ def test_bug_free_store_is_pending_in_the_heal_window_and_then_passes(tmp_path):
         verdict = run.wait_for_verdict("pass")
     assert verdict["finding_count"] == 0
     assert run.read_findings() == run.read_injections() == verdict["warnings"] == []
+    # Otherwise the coordinator has moved a shard to another judge, which then follows several.
+    assert "cannot connect to judge" not in (run.directory / "logs/coordinator-0.log").read_text()
     for name in ("block_writes_unknown", "block_writes_refused", "faults_healed"):
         assert verdict["counts"][name] > 0, name
     assert verdict["counts"]["replica_blocks_verified"] >= 3 * 16 * 1024

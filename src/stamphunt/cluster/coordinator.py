@@ -27,7 +27,7 @@ from stamphunt.model.verdict import RunPhase
 from stamphunt.runtime.context import NodeContext
 from stamphunt.targets.control import TargetControl
 from stamphunt.targets.registry import load_adapter
-from stamphunt.transport.method import RemoteError
+from stamphunt.transport.method import ConnectError, RemoteError
 from stamphunt.workload.controller import LoadController
 from stamphunt.workload.prefill import run_prefill
 
@@ -35,6 +35,7 @@ logger = logging.getLogger(__name__)
 
 _TICK_SECONDS = 0.05
 _STARTUP_TIMEOUT_SECONDS = 300.0
+_JUDGE_STARTUP_SECONDS = 10.0
 _DRAIN_MARGIN_SECONDS = 5.0
 
 
@@ -105,6 +106,8 @@ class Coordinator:
             self._timeline.run(), self._monitor.run(), self._publisher.run()
         ):
             await self._wait_for_machines()
+            if self._state.phase == "starting":
+                await self._wait_for_judges_to_listen()
             try:
                 async with _run_in_background(self._watch.run()):
                     await (self._verify_store() if self._is_verify else self._qualify_store())
@@ -125,6 +128,21 @@ class Coordinator:
             problems = "; ".join(self._monitor.describe_unreachable()[:5])
             raise ConfigurationError(f"{problems}. Is `stamphunt node` running there?")
         self._monitor.is_starting = False
+
+    async def _wait_for_judges_to_listen(self) -> None:
+        """A refused connection would move a shard to another judge for the rest of the run."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_JUDGE_STARTUP_SECONDS):
+                for index in range(self._spec.get_node_count("checker")):
+                    while not await self._is_listening(f"judge-{index}"):
+                        self._monitor.check_configuration()
+                        await asyncio.sleep(_TICK_SECONDS / 5)
+
+    async def _is_listening(self, name: str) -> bool:
+        with contextlib.suppress(ConnectError):
+            await self._context.network.get_connection(name)
+            return True
+        return False
 
     async def _verify_store(self) -> None:
         await self._enter_phase("drain")
