@@ -4,7 +4,6 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from stamphunt.cluster.cluster_file import Cluster
-from stamphunt.metadata.etcd import EtcdStore
 from stamphunt.metadata.remote import RemoteStore
 from stamphunt.metadata.store import MetadataStore
 from stamphunt.model.run import METADATA_PROCESS, RunSpec
@@ -46,6 +45,8 @@ class MachineRun:
         )
 
 
-def open_etcd(cluster: Cluster, key_prefix: str = "") -> EtcdStore:
+def open_etcd(cluster: Cluster, key_prefix: str = "") -> MetadataStore:
+    from stamphunt.metadata.etcd import EtcdStore  # slow, and a local run does not need it
+
     prefix = f"stamphunt/{cluster.name}/{key_prefix}"
     return EtcdStore(cluster.etcd, prefix, Path(cluster.credentials))
