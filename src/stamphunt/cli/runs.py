@@ -1,11 +1,14 @@
 """`stamphunt run` and `stamphunt verify`."""
 
+import contextlib
+import gc
 import os
 import shlex
 import shutil
 import sys
 import time
 from argparse import Namespace
+from collections.abc import Iterator
 from pathlib import Path
 
 from stamphunt.cli.output import print_json, print_lines, print_message
@@ -23,12 +26,12 @@ _RUNS_DIRECTORY = Path("stamphunt-runs")
 
 
 def start_run(arguments: Namespace) -> int:
-    scenario = _get_scenario(arguments)
+    with _suspend_garbage_collection():
+        scenario = _get_scenario(arguments)  # imports the adapter
+        from stamphunt.cluster.commands import run_scenario  # slow; input errors come first
     directory = arguments.output_directory or (
         _RUNS_DIRECTORY / f"{time.strftime('%Y%m%d-%H%M%S')}-{os.getpid()}"
     )
-    from stamphunt.cluster.commands import run_scenario  # slow; input errors are reported first
-
     print_message(f"output directory: {directory}")
     with show_progress() as on_status:
         verdict = run_scenario(
@@ -43,7 +46,8 @@ def start_run(arguments: Namespace) -> int:
 
 
 def verify_store(arguments: Namespace) -> int:
-    from stamphunt.cluster.commands import verify_run
+    with _suspend_garbage_collection():
+        from stamphunt.cluster.commands import verify_run
 
     directory = arguments.directory
     with show_progress() as on_status:
@@ -54,6 +58,17 @@ def verify_store(arguments: Namespace) -> int:
             on_status=on_status,
         )
     return _print_result(verdict, directory, directory / VERIFY_DIRECTORY, arguments.json)
+
+
+@contextlib.contextmanager
+def _suspend_garbage_collection() -> Iterator[None]:
+    """Importing Numba creates little garbage, but would cause several full collections."""
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.freeze()
+        gc.enable()
 
 
 def _get_scenario(arguments: Namespace) -> Scenario | None:
