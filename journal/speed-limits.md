@@ -19,13 +19,7 @@ that the median blind interval was 85 ms even without a delay, and 131 ms with i
 
 ## Abandoned reads in `nightly`
 
-One run on a shared machine had abandoned 22% of its reads. On the idle machine, 75 s of `nightly`
-passed with none of 150,302 abandoned. At the same time on the shared machine, with files of 16 MiB, it
-abandoned 89% and ended `inconclusive` without a finding. There the journal's median wait was 1 s too,
-and the checker and the store together got only 162 CPU seconds, so both were waiting, probably for the
-shared disk. The product has no bottleneck at 2,000 block writes/s on an idle machine. But in that run
-almost no write was acknowledged in time after the first 30 s. Whether the machine stayed overloaded, or
-the reference store's backlog of timed-out requests kept itself going, was not determined.
+See [store-overload.md](store-overload.md).
 
 ## Judge with 30,000 open operations
 
