@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from stamphunt.cluster.cluster_file import Cluster
 from stamphunt.metadata.remote import RemoteStore
@@ -11,6 +12,9 @@ from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import Disk
 from stamphunt.transport.credentials import Credentials
 from stamphunt.transport.network import Network
+
+if TYPE_CHECKING:
+    from stamphunt.metadata.etcd import EtcdStore
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -45,7 +49,7 @@ class MachineRun:
         )
 
 
-def open_etcd(cluster: Cluster, key_prefix: str = "") -> MetadataStore:
+def open_etcd(cluster: Cluster, key_prefix: str = "") -> "EtcdStore":
     from stamphunt.metadata.etcd import EtcdStore  # slow, and a local run does not need it
 
     prefix = f"stamphunt/{cluster.name}/{key_prefix}"
