@@ -61,9 +61,10 @@ class Scrubber:
         for set_index in self._set_indexes:
             members = np.array([set_index])
             units = Units(UNIT_BLOCKS, layout.file_blocks // UNIT_BLOCKS, SET_COUNT, members)
-            scope = Scope(files, units)
-            end, _ = await judges.plan_batch(scope, generation, SCRUB_BLOCKS, False)
-            scope, fence = scope.clip(0, end), await judges.take_generation()
+            _, scope = await judges.plan_batch(
+                Scope(files, units), generation, SCRUB_BLOCKS, SCRUB_BLOCKS, False
+            )
+            fence = await judges.take_generation()
             root = Extents(scope.extents.starts[:1], scope.extents.ends[-1:])
             requests = [
                 protocol.ExpectedRequest(
