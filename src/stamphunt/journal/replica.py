@@ -160,7 +160,8 @@ class Replica:
         while True:
             await self._flush_needed.wait()
             self._flush_needed.clear()
-            is_nearly_full = len(self._pins) >= self._settings.extent_count - 1
+            # A partial chunk must be written again, so it waits until the last extent is in use.
+            is_nearly_full = len(self._pins) == self._settings.extent_count
             oldest = next(iter(self._pins.values())) if is_nearly_full else {}
             flushes = [
                 self._flush_tail(tail, tail.is_closed or tail.flushed < oldest.get(tail, 0))
