@@ -18,7 +18,7 @@ from stamphunt.transport.method import Receiver, RemoteError
 
 logger = logging.getLogger(__name__)
 
-_MAX_BATCHES_IN_FLIGHT = 2
+_MAX_BATCHES_IN_FLIGHT = 4
 _BATCH_BYTES = 2 << 20
 _COMMIT_TIME_RESOLUTION_SECONDS = 0.005
 _MAX_COMMIT_TIMES = 1 << 14
