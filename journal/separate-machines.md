@@ -51,6 +51,4 @@ block writes took 32 s.
 
 ## Left as found
 
-- After a history node was destroyed, one judge followed two shards, and the lag p99 of the run was 4.4 s.
-  The cause has not been profiled. The audit's queries run on the same event loop.
 - The first seconds of the load have journal waits of 2 s. Connection set-up is the likely cause.

@@ -28,11 +28,7 @@ It makes 2.2 to 2.3 million operations/s, with or without unknown writes, agains
 operations and their blocks, not the rule; this was not profiled. Prefetching is in place, and nothing
 more was tried: at the checker's peak each of three judges gets 450,000 operations/s.
 
-## Block queries
-
-The p99 is 4.7 to 6.4 ms from 7 to 65 million writes, with a p50 of 0.6 to 0.8 ms, round trip included.
-The lookup itself takes 0.12 ms at its p99 ([judge.md](../docs/judge.md)), so the rest is the wait for an
-event loop that also applies batches of records. It does not grow with the history. Nothing was tried.
+## A history node's memory
 
 The node's private memory was 496, 547, 553, 558, 615, 591, 603, 611 and 615 MiB at steps of 7.2 million
 writes. The run was stopped by a timeout before the last step. With checkpoints every 2 s, the journal's
