@@ -7,7 +7,7 @@ import time
 import pytest
 from msgspec import structs
 
-from stamphunt.audit import expected, sweep
+from stamphunt.audit import expected, readback, sweep
 from stamphunt.history.judge import Judge
 from stamphunt.model.layout import make_address
 from stamphunt.model.records import RecordKind
@@ -93,6 +93,23 @@ async def test_fault_during_the_final_audit_invalidates_what_was_compared(tmp_pa
         cluster.faults.end_faults()
         assert (await task).is_complete
     assert cluster.list_findings() == [("replica_mismatch", 7, [0])]
+
+
+async def test_read_back_that_a_fault_invalidates_stops_reading(tmp_path, monkeypatch):
+    """Its reads could repair a replica before that is compared again."""
+    scans = []
+
+    async def read_forever(self):
+        scans.append(self._scan)
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(readback._ClientScan, "run", read_forever)
+    async with start_cluster(tmp_path, heal_window=WINDOW, file_count=1) as cluster:
+        cluster.start_task(cluster.auditor.run_final(is_settled=True))
+        await wait_until(lambda: scans)
+        cluster.faults.begin_fault(0)
+        cluster.faults.end_faults()
+        await wait_until(lambda: scans[0].is_cancelled)
 
 
 async def test_moved_data_causes_no_finding(tmp_path):

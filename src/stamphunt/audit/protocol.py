@@ -125,6 +125,7 @@ POLL_SECONDS = 2.0  # how long START_SCAN waits for the scan to end
 # Served by scanners and read-back processes.
 START_SCAN: Method[ScanRequest, ScanStatus] = Method("audit.start_scan", ScanRequest, ScanStatus)
 POLL_SCAN: Method[PollRequest, ScanStatus] = Method("audit.poll_scan", PollRequest, ScanStatus)
+CANCEL_SCAN: Method[Handle, None] = Method("audit.cancel_scan", Handle, None)
 GET_CONTENTS: Method[ContentsRequest, Contents] = Method(
     "audit.get_contents", ContentsRequest, Contents
 )

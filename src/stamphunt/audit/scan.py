@@ -11,6 +11,7 @@ from stamphunt.audit import protocol
 from stamphunt.audit.protocol import (
     Contents,
     ContentsRequest,
+    Handle,
     PollRequest,
     ScanRequest,
     ScanStatus,
@@ -145,6 +146,7 @@ class ScanService:
         self._trees = serve_trees(network)
         network.register(protocol.START_SCAN, lambda request, _: self._start_scan(request))
         network.register(protocol.POLL_SCAN, lambda request, _: self._poll_scan(request))
+        network.register(protocol.CANCEL_SCAN, lambda handle, _: self._release_scan(handle))
         network.register(protocol.GET_CONTENTS, lambda request, _: self._get_contents(request))
         network.register(protocol.BUILD_TREE, lambda request, _: self._build_tree(request))
         context.metrics.add_counter(
@@ -191,6 +193,10 @@ class ScanService:
         tree = HashTree(scan.addresses[is_compared], scan.contents[is_compared], request.key)
         self._trees.put(request.handle, tree)
         return tree.get_nodes(request.root)
+
+    def _release_scan(self, handle: Handle) -> None:
+        self._scans.get(handle)  # fails if a newer scan has the slot
+        self._scans.release(handle.slot)
 
     def _cancel_scan(self, entry: tuple[Scan, asyncio.Task[None]]) -> None:
         scan, task = entry

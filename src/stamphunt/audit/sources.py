@@ -1,6 +1,7 @@
 """The auditor's view of scanners and read-back processes."""
 
 import asyncio
+import contextlib
 import secrets
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -24,6 +25,8 @@ from stamphunt.transport.network import Network
 
 _TIMEOUT_SECONDS = 8.0  # in addition to the wait for a scan
 _STALL_SECONDS = 120.0  # longer than GlusterFS blocks a call for a paused brick
+
+_cancellations: set[asyncio.Task[None]] = set()  # the event loop keeps only weak references
 
 
 class SourceError(Exception):
@@ -78,6 +81,21 @@ class SourceGroup:
 
     async def scan(self, request: ScanRequest) -> int:
         """Return the address below which all sources have scanned."""
+        try:
+            return await self._wait_for_scan(request)
+        except BaseException:
+            # A batch can take minutes, and its reads may repair a replica that is compared next.
+            for source in self.sources:
+                task = asyncio.create_task(self._cancel_scan(source, request.handle))
+                _cancellations.add(task)
+                task.add_done_callback(_cancellations.discard)
+            raise
+
+    async def _cancel_scan(self, source: Source, handle: Handle) -> None:
+        with contextlib.suppress(SourceError):  # then the scan expires
+            await self.call(source, protocol.CANCEL_SCAN, handle)
+
+    async def _wait_for_scan(self, request: ScanRequest) -> int:
         loop = asyncio.get_running_loop()
         previous = [ScanStatus(0, None)] * len(self.sources)
         deadlines = [loop.time() + _STALL_SECONDS] * len(self.sources)
