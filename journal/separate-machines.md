@@ -45,9 +45,9 @@ With 2 million block writes, the final audit took 146 s, with the judges' CPUs s
 index is in address order, and a replica set's blocks are spread over all of it. So each of the 400
 sets filtered the whole index: twice for the replicas, and twice for the read-back.
 
-Once writes have ended, each judge now groups its addresses by placement index, once, in a temporary
-file. `scale-expected-trees.md` compares that with a faster filter. With both, the final audit after 18.5 million
-block writes took 32 s.
+Each judge now groups its addresses by placement index, in a temporary file; see
+`scale-expected-trees.md`. With its first version, the final audit after 18.5 million block writes
+took 32 s.
 
 ## Left as found
 
