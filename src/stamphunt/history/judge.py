@@ -138,9 +138,8 @@ class Judge:
         addresses = np.array(addresses, np.int64)
         parts = []
         for start in range(0, len(addresses), _BATCH_SIZE):
-            part = addresses[start : start + _BATCH_SIZE]
-            self._state.load_blocks(part, self._batch[batch.SLOTS :])
-            parts.append(_sort_stamps(self._state.export_states(part)))
+            states = self._state.query_blocks(addresses[start : start + _BATCH_SIZE])
+            parts.append(_sort_stamps(states))
         return parts[0] if len(parts) == 1 else concatenate_states(parts)
 
     def scan(

@@ -188,6 +188,23 @@ def load_rows(heap_array: Int64Array, slot_array: Int64Array, row_array: Int64Ar
 
 
 @kernel
+def unload_addresses(heap_array: Int64Array, slot_array: Int64Array, addresses: Int64Array) -> None:
+    """Undo the last `add_addresses`, whose `missing` are `addresses`, which this overwrites.
+
+    No older entry was displaced by these, so emptying all of them leaves no probe sequence broken.
+    """
+    heap, slots, words = get_words(heap_array), get_words(slot_array), get_words(addresses)
+    for index in range(len(addresses)):
+        words[index] = find_slot(slots, words[index])
+    for index in range(len(addresses)):
+        slot = words[index]
+        if slots[slot + SLOT_FLAGS] & ACTIVE:
+            versions.free_block(heap, slots[slot + SLOT_VALUE])
+        slots[slot + SLOT_KEY] = slots[slot + SLOT_FLAGS] = 0
+    slots[ENTRY_COUNT] -= len(addresses)
+
+
+@kernel
 def store_rows(
     heap_array: Int64Array, slot_array: Int64Array, addresses: Int64Array, row_array: Int64Array
 ) -> int:

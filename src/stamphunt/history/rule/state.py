@@ -45,8 +45,11 @@ class JudgeState:
         self._retained_count = 0  # blocks that the last eviction had to keep
         self._tombstones = np.empty((_TOMBSTONE_BATCH, len(h.TOMBSTONE_FIELDS)), np.int64)
 
-    def load_blocks(self, addresses: Int64Array, found_slots: Int64Array) -> None:
-        """Cache the blocks at `addresses`. They stay in `found_slots` until the next call."""
+    def load_blocks(self, addresses: Int64Array, found_slots: Int64Array) -> Int64Array:
+        """Cache the blocks at `addresses`, and return those that were not cached.
+
+        They stay in `found_slots` until the next call.
+        """
         evictable_count = max(
             self.slots[0, cache.ENTRY_COUNT] - self._retained_count,
             (self.heap[h.BLOCK_COUNT] - 2 * self._retained_count) * _ACTIVE_BLOCK_WEIGHT,
@@ -65,6 +68,14 @@ class JudgeState:
             rows = self.blocks.find_rows(missing)
             self._reserve_heap(len(rows) * h.OPERATION_SIZE)
             cache.load_rows(self.heap, self.slots, rows)
+        return missing
+
+    def query_blocks(self, addresses: Int64Array) -> BlockStates:
+        """Like `export_states` for any blocks. An audit would fill the cache, so none is added."""
+        missing = self.load_blocks(addresses, np.empty(len(addresses), np.int64))
+        states = self.export_states(addresses)
+        cache.unload_addresses(self.heap, self.slots, missing)
+        return states
 
     def reserve_nodes(self, record_count: int, block_count: int) -> None:
         """Grow the heap, so that applying that many records and blocks cannot overflow it."""
