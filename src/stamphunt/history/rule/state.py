@@ -201,7 +201,7 @@ class JudgeState:
     def _reserve_heap(self, word_count: int) -> None:
         top = self.heap[h.TOP]
         if top + word_count > len(self.heap):
-            heap = np.zeros(2 * top + word_count, np.int64)
+            heap = np.zeros(2 * (top + word_count), np.int64)  # untouched pages cost nothing
             heap[:top] = self.heap[:top]
             self.heap = heap
 
