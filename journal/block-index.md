@@ -43,4 +43,4 @@ are evicted with all of their positions.
 
 When nothing is cached, the judge runs at 0.9 to 1.2 million operations/s. In a profile at 6 million
 blocks, of 616 ns per operation, the rule took 217 and index lookups 148. Lookups that miss the page
-cache were not measured.
+cache were not measured. [judge-speed.md](judge-speed.md) has the later work on this.

@@ -42,3 +42,34 @@ export blamed the first read. They are now matched by position.
 A prefilled 2 PB cannot be printed block by block, so a block's prefill is printed just before its
 first operation. Mapping the prefill to the value 0 would have been simpler, but then zeros in a
 prefilled block would be a `foreign_block` and not a `lost_write`.
+
+## Whole processes
+
+Seconds on two cores of the loaded machine, three alternating runs, with compiled bytecode on both
+sides. The large input has 5 million operations, or 1.4 GB of JSON Lines.
+
+| Command | Before | After |
+|---|---|---|
+| `check FILE`, 243 operations | 1.4 to 1.8 | 0.9 to 1.1 |
+| `check FILE`, large | 6.1 to 8.6 | 4.1 to 4.6 |
+| `check DIR`, large | 3.6 to 4.6 | 1.7 to 2.0 |
+| `export` to a file, large | 4.0 to 5.0 | 3.4 to 4.1 |
+
+**Start.** Nearly half of a short command was garbage collection of Numba's objects. In CPU seconds:
+1.9 at first, 1.4 with `gc.freeze()` before the exit, and 1.05 without collections during the imports.
+Skipping the registries that Numba loads before it reads its cache gave 0.85, but needs a patch of
+Numba's internals, and was not kept. The rest is imports.
+
+**`check FILE`** has three stages on three threads: reading, numbering blocks and judging; parsing;
+pairing events. The parser handles strings and digits eight bytes at a time, and the pairing prefetches
+its hash tables. These were measured only together.
+Parsing then took 2.0 of 8.7 CPU seconds, pairing 2.1, judging 1.4, and first touches of
+the growing tables about 1.4. The main thread reads, because a blocked read of a pipe on another thread
+could not be interrupted.
+
+**`check DIR`** judges up to four shards on threads. Processes would need a way to end with their
+parent, and the kernels only had to release the GIL.
+
+**`export`** formats eight digits at a time on one thread, and writes on another. A new buffer for each
+batch caused 225,000 page faults, so `mallopt` now keeps freed buffers. Its user time fell from 3.7 to
+2.3 s; the rest is writing 1.4 GB.

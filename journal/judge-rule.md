@@ -50,6 +50,7 @@ The goal of 3 million operations/s is met on Zipf 0.99 with 256 open operations 
 It is missed on uniform access (2.6 to 2.8) and with 30,000 open operations (1.3 to 2.5). There the
 nodes take 16 to 23 MB, against 1 MB of L2 and an L3 that 32 busy cores shared, and a record
 touches about ten cache lines. The next step would be 32-bit links, to halve the nodes.
+[judge-speed.md](judge-speed.md) has the later profile and changes.
 
 Cold compilation took 14.6 s before `forceinline` and 15.5 s after, with imports and the lookup
 kernels. The heap is passed as a raw pointer, so each subroutine has few arguments.

@@ -21,20 +21,8 @@ that the median blind interval was 85 ms even without a delay, and 131 ms with i
 
 See [store-overload.md](store-overload.md).
 
-## Judge with 30,000 open operations
-
-It makes 2.2 to 2.3 million operations/s, with or without unknown writes, against 3.2 to 4.0 million with
-256 open. One block with 5,000 open makes 4.4 million, so the likely limit is cache misses on the open
-operations and their blocks, not the rule; this was not profiled. Prefetching is in place, and nothing
-more was tried: at the checker's peak each of three judges gets 450,000 operations/s.
-
 ## A history node's memory
 
 The node's private memory was 496, 547, 553, 558, 615, 591, 603, 611 and 615 MiB at steps of 7.2 million
 writes. The run was stopped by a timeout before the last step. With checkpoints every 2 s, the journal's
 directory held 11.0 to 16.2 bytes per record and copy.
-
-## Commands
-
-No input shape is pathological. Every command pays about 0.9 s to start, and `check FILE` then handles
-0.9 to 1.2 million operations/s on every large input.
