@@ -27,7 +27,9 @@ from tests.independent.store import WRITE_DEFECTS, DirectoryStore
 DURATION_SECONDS = 14
 NODE_COUNTS = {"checker": 3, "client": 2, "coordinator": 1, "server": 5}
 # One shard receives enough records to fill chunk files, which hold 131,072 each.
+# The rate can overload the store, which then fails most reads.
 HIGH_RATE_SETTINGS = {
+    "audit": {"max_abandoned_read_fraction": 1},
     "checker": {"shard_count": 1},
     "workload": {"block_writes_per_second": 5000, "write_blocks": [1, 1], "read_blocks": [1, 1]},
 }
