@@ -100,7 +100,8 @@ Each was tried once or twice, outside the suite.
 
 ## Not checked
 
-- Clusters of machines, etcd, TLS, clock steps, GlusterFS and the full scale.
+- Clock steps, separate physical machines and the full scale. The block index's merges need more
+  blocks than these runs write.
 - Loss of a device cache. The suite's power losses are emulated; every eighth campaign seed uses
   real file systems, and then the oracle does not read the stored replicas.
 - The prefill's intents, order between different blocks, and `reverted_write`.
@@ -125,8 +126,7 @@ the same `src/` and `tests/`. No run failed, and none was repeated.
 | `--bug lost_heal`, then `explain`, `status`, `check`, `export`, `decode` and `verify` | `fail` with 70 findings; each command worked as documented |
 | The five steps of the GlusterFS tutorial | Each had its expected verdict |
 
-Nothing in `docs/promises.md` was seen broken. The list under "Not checked" still applies, apart
-from the GlusterFS tutorial, and defect 4's warning was not retested. The example in
+Nothing in `docs/promises.md` was seen broken. Defect 4's warning was not retested. The example in
 `docs/clusters.md` was refused, because it ran `nightly`, with four history nodes, on three machines.
 It now runs `quick`.
 
@@ -137,3 +137,66 @@ It now runs `quick`.
 | ab47ec1: the relay test waits for stalled records, not appends | Yes. With the event loop blocked for 0.4 to 1.6 s, the old condition timed out on correct code in 3 of 3 runs, and the new one passed | Yes. It can stop the relays with fewer stalled appends, but both forms detected four mutations of the client's resend (skip the first, only the first, only the last, reversed) in 12 of 12 runs |
 | ab47ec1: the power-loss schedule also kills a server | Yes. Its server faults began with the clients' power loss, and counted only 13 to 29 block writes at their edges. With none, `inconclusive` is correct. That failure was not reproduced in two runs | Yes. Every fault and assertion remains, and the added kill counted 586 block writes |
 | b26c992: the bug-free campaign gives every replica group a chunk | Yes. Seed 122 stored data on servers 0 to 2, and its faults hit 3, 5, 7 and 8. The old form is `inconclusive` with no finding, and the new one passes | Yes. Only `file_count` changes, upward, in 52 of seeds 1 to 300, and `pass` is still required. The campaign no longer has servers that store nothing |
+
+## Clusters
+
+The checks above ran only on one machine, with SQLite, and with faults that stamphunt injects and
+therefore knows of. A third model, which did not read `src/`, extended them to clusters.
+
+| Option | Decision |
+|---|---|
+| Nodes on loopback addresses | Rejected without a trial: loopback connections skip TLS, and a link cannot be cut |
+| One network namespace per machine, under `stamphunt launch` | Rejected: the launcher restarts a node at once, before its disk can be replaced |
+| The same, and the harness starts each `stamphunt node` | Used: 3 history nodes, 2 client hosts, 3 server machines, 3 etcd members, TLS |
+
+`cluster_harness.py` kills, pauses, cuts off, powers off, wipes and rolls back whole machines, and
+kills and pauses etcd members and the coordinator. The run is not told. The record and the oracle
+are those of the local runs.
+
+```sh
+pytest tests/independent -n 2                            # 28 tests; 6 minutes on 4 shared cores
+python -m tests.independent.campaign DIR 1 12 --cluster  # about a minute per seed; root and etcd
+```
+
+The source changed during the campaign, from f58adba to 8dea670.
+
+| Runs | Result |
+|---|---|
+| Cluster seeds 1 to 34: 17 on the reference store, 9 on the correct directory store, 8 with defects | 33 met every check. Seed 7 failed through an error in the harness |
+| Local seeds 104 to 119 | 14 met every check. Seeds 108 and 116 failed through a setting of the campaign |
+
+- Seed 7: the harness required a state of `wrong` or `correct` for a replica whose machine was down.
+  `unreachable` is documented, and is now accepted for a machine that had an outage.
+- Seeds 108 and 116: every eighth seed now offers 5,000 block writes/s to one shard, because 700 never
+  filled a journal chunk. On 4 shared cores that overloads the store. In the record of seed 108, two
+  thirds of the reads failed or took over 1 s, so `inconclusive` was right. Those seeds now set
+  `max_abandoned_read_fraction = 1`, so that the history is checked.
+
+All three met every check after these changes. No run had a false or a missing finding.
+
+### Other promises, each tried once outside the suite
+
+| Promise | Case | Result |
+|---|---|---|
+| Lost history cannot pass | All history disks wiped; all rolled back, with the clients killed | `inconclusive`, no finding |
+| A history node may be lost for good | One off for 25 s, then a second wiped, then the third lost, with a client host paused for 30 s | `pass`, history equal to the record |
+| etcd may lose its quorum | For 22 s, with a server killed meanwhile | The same |
+| None; all of etcd's data is lost | All members wiped; the same during a recorded fault; all rolled back across a failover | `pass`; `pending`; `inconclusive`. No finding |
+| A lost server is `pending` | Powered off, or paused, for good | Held |
+| A heal window follows a server machine's outage | A power-off of 1 s; a pause of 2.5 s | Held; defect 5 |
+| `status`, `explain`, `fault` and `verify` on a cluster | Also after a restart of all nodes with one history disk wiped, and after a later run | Held. After `verify`, `status CLUSTER` shows the verified run's own verdict |
+| TLS and metrics | Each of 23 endpoints, with and without the certificate | Metrics only with it; `refused peer` in the logs |
+| Hooks | Missing; failing; an undo that fails | Exit code 2; `inconclusive`; `pending` |
+| Ctrl-C | During a fault, then `--resume` | Undone, no process left; `pass` |
+| Counts are exact beyond the detailed findings | 12,288 wrong blocks | 12,288 counted, 9,000 in detail |
+| `late_write` | An unknown write lands after `late_write_window` | Held |
+| Waivers | `posix`: a waived `corrupt_block`, then a lost block | `pass`, then `fail`; the reason is escaped in the reports |
+| `check DIR` of a damaged copy cannot pass | A changed or missing chunk, a missing shard or `verdict.json` | `inconclusive` |
+| `check FILE` | 6,000 random block histories with large integers, escapes, and any key order and spacing | Exactly the stale reads |
+| Bad input | 59 variants of a history and a scenario; 8 wrong cluster files | No misread. Two machines with one address and port are not refused when the file is read |
+| Stored runs of f58adba | `--resume` of a killed run, and `check`, `export`, `explain`, `status` and `verify` | Exact findings; the same output as f58adba's commands |
+| The GlusterFS tutorial | All five steps, at f58adba | Each had its expected verdict |
+
+Defect 5: a server machine that was paused for 2.5 s left no event. A store that healed 5.5 s later,
+inside its 6 s window, got 156 findings. `docs/clusters.md` promised a window after every outage. It
+now states the limit, because a lower threshold would restart final audits on busy machines.
