@@ -79,4 +79,44 @@ verdict and the scenario was wrong. The generator now adds files until every rep
 That changed 52 seeds, which were run again and passed. The other 248 results stand.
 
 With 13 seeds per bug, the share of all injections is 93%, and not the 96% of the two-seed sample.
-`bit_rot` fell from 100% to 89%; its misses have not been examined one by one.
+`bit_rot` fell from 100% to 89%.
+
+## Examining the misses
+
+These runs use seeds from 101 up, on tmpfs, at 3 to 8 times the campaign's probability.
+
+**`bit_rot`** strikes a uniformly random block. All six misses of three runs were blocks with 1 to 5
+writes: nothing had looked at the other replicas before the overwrite. Checking at the intent would put
+three servers into the write path. Instead, a write's draws are now seeded by its index, so a client can
+announce its writes 0.5 s early without a queue, and a quarantine moves them as usual. The load is the
+same. The share rose from 85% (159/187) to 93% (175/187). Eight of the last 12 misses were on blocks
+without an acknowledged write, so a second flip or a heal must have replaced them.
+
+**`torn_write`** strikes frequent blocks. The store's files trail the acknowledgement by 0 to 0.25 s,
+and the check came at the upper bound, often after the next write. It now polls.
+
+| Check after a write | Reported | Quarantines beyond the injections, per run |
+|---|---|---|
+| Once, at the learned delay | 84% (315/373) | |
+| Polling | 88% (575/656) | about 65 |
+| Polling, with the delay learned from the polls | 90% (133/148) | about 42 |
+
+A temporary trace in the store gave the times of each injection, write-back and overwrite, for 339
+injections with polling:
+
+| The torn bytes of a miss | Count |
+|---|---|
+| Never reached the replica file | 23 |
+| Were in the file for under 0.1 s before the next write | 6 |
+| Were there for longer, in the first seconds of the load | 2 |
+| Were not overwritten by a write | 1 |
+
+No reader can see the first 7%: the most frequent block gets 12 writes/s, and its file 4 updates/s. So
+about 93% is the limit under this load. Only fewer writes per block pass it. Commit b5c198e spreads the
+top four ranks over 16 blocks, and reports 97% (130/134), but the hottest block gets 52 writes, not 162.
+That removes the races on frequent blocks that the scenario asks for, so it was not kept.
+
+**Cost.** Checks now share one request per scanner, so polling and the checks before writes leave the
+checker's CPU time about the same: 60 s per run, against 66 s before, with other speed-ups in between. On
+a large address space neither is needed for most writes, since their blocks last until an audit. Those
+checks are skipped, by the rate of the write's rank.

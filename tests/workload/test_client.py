@@ -102,28 +102,6 @@ async def test_stalled_journal_stops_calls_and_drain_and_is_reported(tmp_path):
     assert_history_is_complete(rig)
 
 
-async def test_outcomes_that_wait_for_an_append_are_sent_when_it_ends(tmp_path):
-    def prepare(rig):
-        rig.store.handle_call = lambda call: None
-
-    async with run_load(tmp_path, prepare=prepare, host_count=1, read_fraction=0.0) as rig:
-        await rig.wait_for_calls(10)
-        rig.journal.stalled_shards = {0, 1, 2}
-        await rig.wait_until(rig.journal.count_stalled_records)
-        rig.controller.set_load(0.0, is_paused=True)
-        await asyncio.sleep(0.3)
-        calls = list(rig.store.calls)
-        for call in calls:
-            call.finish()
-        await asyncio.sleep(0.1)
-        rig.journal.stalled_shards = set()
-        rig.journal.commit_pending()
-        expected = get_call_blocks(calls, True)
-        await rig.wait_until(
-            lambda: rig.journal.get_blocks(RecordKind.WRITE_ACKNOWLEDGED) == expected
-        )
-
-
 async def test_outcomes_are_per_block_and_only_unknown_blocks_are_fenced(tmp_path):
     statuses = itertools.cycle([1, 1, 2, 0, 0, 1, 0])
     expected = {status: set() for status in BlockStatus}

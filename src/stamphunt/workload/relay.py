@@ -163,13 +163,7 @@ class Relay:
             self.spot_checker.add_upcoming_writes(submission.upcoming_writes)
         if self._received_bytes > _MAX_GROUP_BYTES:
             self._flush_submissions()
-        elif submission.needs_confirmation or not self._groups:
-            self._schedule_flush()
-        # Otherwise no operation waits for it. It goes with the next begin record, or when the
-        # appends in flight have ended. See journal/client-batching.md.
-
-    def _schedule_flush(self) -> None:
-        if not self._is_flush_scheduled:
+        elif not self._is_flush_scheduled:
             self._is_flush_scheduled = True
             if self._batch_delay:
                 self._loop.call_later(self._batch_delay, self._flush_submissions)
@@ -234,8 +228,6 @@ class Relay:
                 if submission.drain_token:
                     client.drain_token = submission.drain_token
                 self._statistics.add_durable_submission(submission, now)
-        if self._received and not self._groups:
-            self._schedule_flush()
 
     def _offer_hints(self, hints: list[Hint]) -> None:
         if self._next_relay is None or self._next_relay.is_closed:
