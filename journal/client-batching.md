@@ -40,11 +40,11 @@ peak. The following figures are from six cores of a shared machine, with the jou
 A group costs a client three wake-ups of about 450 µs each. Its profile is flat: interpreter 44%, kernel
 26%, NumPy 7%, Numba's dispatch 2%. The `memory` target's copies and page faults are a quarter of it. A
 relay spends 46% in the interpreter and 34% in the kernel, and socket writes are over 40% of its time.
-The likely reason for such slow wake-ups is cold caches; no counters were available to confirm it.
+The likely reason for such slow wake-ups is cold caches; that was not confirmed.
 
 | Change, each by itself | Result | Kept |
 |---|---|---|
-| Skip the client's pacing code when nothing is due | Client 69.5 to 67.7 µs per write | Yes, it is no longer |
+| Skip the client's pacing code when nothing is due | Client 69.5 to 67.7 µs per write | Yes; it adds little code |
 | Relay's statistics, hints and spot checks once per 5 ms | Relay 22.5 to 22.4 µs; with slow clients a further wake-up | No |
 | Outcomes wait up to 2 ms for a begin record | With busy journal processes: CPU 5% and wait p99 19% less | No |
 | Outcomes wait while appends are in flight (2def580) | The same without a timer. Once the journal was faster: 133 against 131 µs, and the same wait | No |

@@ -83,14 +83,14 @@ With 13 seeds per bug, the share of all injections is 93%, and not the 96% of th
 
 ## Examining the misses
 
-These runs use seeds from 101 up, on tmpfs, at 3 to 8 times the campaign's probability.
+These runs use seeds from 101 up, on tmpfs, and most of them 4 to 8 times the campaign's probability.
 
 **`bit_rot`** strikes a uniformly random block. All six misses of three runs were blocks with 1 to 5
 writes: nothing had looked at the other replicas before the overwrite. Checking at the intent would put
 three servers into the write path. Instead, a write's draws are now seeded by its index, so a client can
 announce its writes 0.5 s early without a queue, and a quarantine moves them as usual. The load is the
-same. The share rose from 85% (159/187) to 93% (175/187). Eight of the last 12 misses were on blocks
-without an acknowledged write, so a second flip or a heal must have replaced them.
+same. The share rose from 85% (159/187) to 93% (175/187). Seven of the remaining 12 misses were on blocks
+without an acknowledged write, so a second flip or a heal probably replaced them.
 
 **`torn_write`** strikes frequent blocks. The store's files trail the acknowledgement by 0 to 0.25 s,
 and the check came at the upper bound, often after the next write. It now polls.

@@ -49,6 +49,5 @@ Each judge now groups its addresses by placement index, in a temporary file; see
 `scale-expected-trees.md`. With its first version, the final audit after 18.5 million block writes
 took 32 s.
 
-## Left as found
-
-- The first seconds of the load have journal waits of 2 s. Connection set-up is the likely cause.
+The judge lag after a lost history node and the journal waits at the start of the load were found in
+that run too. [client-batching.md](client-batching.md#the-first-seconds-of-the-load) has the latter.
