@@ -73,6 +73,16 @@ async def test_failover_takes_under_a_second_and_leadership_returns(fault, seed,
 
 
 @simulate
+async def test_the_first_leaders_are_the_preferred_nodes():
+    for seed in range(8):
+        cluster = SimulatedCluster(seed, node_count=12, shard_count=12)
+        await asyncio.sleep(1.5)
+        assert list_epochs(cluster) == [1] * 12
+        for index in range(12):
+            cluster.kill_node(index)
+
+
+@simulate
 async def test_appends_continue_during_a_metadata_outage():
     cluster = await start_cluster()
     cluster.fabric.blocked_links |= {(f"journal-{index}", METADATA) for index in range(3)}

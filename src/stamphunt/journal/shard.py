@@ -185,16 +185,19 @@ class Shard:
 
     def _should_open_segment(self) -> bool:
         peers, candidates = self._peers, self._list_candidates()
-        if peers.own_index not in candidates or len(candidates) < MINIMUM_COPY_COUNT:
+        # The status of a distant node may be older than this node's own isolation.
+        neighbors = list(filter(peers.is_neighbor, candidates))
+        if peers.own_index not in candidates or len(neighbors) < MINIMUM_COPY_COUNT:
             return False
         if leader := self.get_active_leader():
-            return self._has_better_members(leader.segment, candidates)
+            return self._has_better_members(leader.segment, neighbors)
         if self._leader:
             return True
-        if peers.clock < self._settings.stability_seconds and len(candidates) < peers.node_count:
+        rank = candidates.index(peers.own_index)
+        is_starting = peers.clock < self._settings.stability_seconds
+        if is_starting and (rank or len(candidates) < peers.node_count):
             self._leaderless_since = peers.clock + self._settings.tick_seconds
             return False  # the other nodes may be starting too
-        rank = candidates.index(peers.own_index)
         delay = rank * self._settings.election_step_seconds
         if rank >= COPY_COUNT:
             delay += peers.distant_delay_seconds
@@ -219,7 +222,7 @@ class Shard:
     def _choose_members(self) -> tuple[Member, ...]:
         peers, candidates = self._peers, self._list_candidates()
         ring = list_nodes_from(peers.own_index, peers.node_count)
-        followers = [node for node in ring[1:] if node in candidates]
+        followers = [node for node in ring[1:] if node in candidates and peers.is_neighbor(node)]
         followers.sort(key=lambda node: not peers.is_stable(node))
         nodes = [peers.own_index, *followers][:COPY_COUNT]
         return tuple(Member(node, peers.statuses[node].incarnation) for node in nodes)
