@@ -106,6 +106,17 @@ async def test_other_judges_continue_from_the_checkpoint(tmp_path):
         assert len(await cluster.context.metadata.get_prefix(KEY_PREFIX + "judge-0-")) < 25
 
 
+async def test_a_shard_returns_to_its_own_judge(tmp_path):
+    async with HistoryCluster(tmp_path) as cluster:
+        cluster.kill_judges(0)
+        await cluster.history.wait_for_judges()
+        assert cluster.history._nodes == [1, 1, 2]
+        cluster.start_judges(0)
+        await wait_until(lambda: cluster.history._nodes == [0, 1, 2])
+        await cluster.history.wait_for_judges()
+        assert cluster.history._nodes == [0, 1, 2]
+
+
 async def test_judge_recovers_from_every_state_of_its_disk(tmp_path):
     async with HistoryCluster(tmp_path) as cluster:
         recorder, disk = Recorder(cluster.spec.layout), tmp_path / "judge-0"

@@ -56,7 +56,7 @@ class HistoryCluster(JournalCluster):
         self.start_judges(*self.indexes)
         self.journal = JournalClient(self.context)
         self.history = HistoryClient(self.context, self.journal)
-        # A client that finds a shard's own judge absent stays with another one.
+        # A client that finds a shard's own judge absent uses another one for some seconds.
         await wait_until(self.are_judges_listening)
         return self
 

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -35,6 +36,7 @@ _PING_INTERVAL_SECONDS = 0.5
 _PING_TIMEOUT_SECONDS = 2.0
 _MAX_TIMEOUT_FACTOR = 16
 _MAX_RETRY_SECONDS = 0.5
+_RETURN_INTERVAL_SECONDS = 5.0
 _ADDRESSES_PER_REQUEST = 1 << 16
 
 
@@ -49,10 +51,13 @@ class HistoryClient:
         self._shards = range(self._layout.shard_count)
         self._nodes = [shard % self._node_count for shard in self._shards]
         self._positions = [0 for _ in self._shards]
+        self._returns: dict[int, asyncio.Task[None]] = {}  # by shard; while its own judge is away
 
     def switch_judge(self, shard: int) -> None:
-        """Send further calls for `shard` to the next judge."""
+        """Send further calls for `shard` to the next judge, and stay with that one."""
         self._nodes[shard] = (self._nodes[shard] + 1) % self._node_count
+        if task := self._returns.pop(shard, None):
+            task.cancel()
 
     async def call(
         self,
@@ -80,6 +85,7 @@ class HistoryClient:
                     logger.info("shard %d, attempt %d: %s", shard, attempt_count, error)
             if self._nodes[shard] == node:
                 self.switch_judge(shard)
+                self._returns[shard] = asyncio.create_task(self._return_to_own_judge(shard))
             if attempt_count % self._node_count == 0:
                 await asyncio.sleep(delay)
                 delay = min(2 * delay, _MAX_RETRY_SECONDS)
@@ -144,6 +150,18 @@ class HistoryClient:
     async def explain_block(self, address: int) -> BlockExplanation:
         shard = self._layout.get_shard(address)
         return await self.call(shard, protocol.EXPLAIN_BLOCK, (address, self._positions[shard]))
+
+    async def _return_to_own_judge(self, shard: int) -> None:
+        """Without this, successive failures would leave all shards with one judge."""
+        node = shard % self._node_count
+        while self._nodes[shard] != node:
+            await asyncio.sleep(_RETURN_INTERVAL_SECONDS)
+            with suppress(RpcError):
+                request = shard, self._positions[shard]
+                await self._network.call(
+                    f"judge-{node}", protocol.GET_STATUS, request, _PING_TIMEOUT_SECONDS
+                )
+                self._nodes[shard] = node
 
     async def _call_judge(
         self,
