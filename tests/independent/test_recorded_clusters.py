@@ -49,3 +49,16 @@ def test_defects_are_reported_after_the_loss_of_a_history_node(tmp_path):
         run.start_scenario(SETTINGS)
         run.apply_outages(outages, [(2, partial(store.armed_defects.extend, WRITE_DEFECTS))])
         run.check_failing_run()
+
+
+def test_an_outage_too_short_to_notice_does_not_use_up_the_heal_window(tmp_path):
+    """The replica heals 5.5 s after its machine is back, and so keeps the contract of 6 s."""
+    settings = SETTINGS | {"contract": {"heal_window": "6s"}, "audit": {"interval": "0.5s"}}
+    with DirectoryStore(tmp_path / "store") as store, RecordedClusterRun(tmp_path, store) as run:
+        run.start_scenario(settings)
+        changes = [
+            (2.01, partial(setattr, store, "lagging_replica", "replica-2")),
+            (10, partial(store.reconnect_replica, True)),
+        ]
+        run.apply_outages([Outage(2, "pause", "server", 2, 2.5)], changes)
+        run.check_passing_run()

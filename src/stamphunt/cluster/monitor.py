@@ -14,8 +14,6 @@ from stamphunt.model.run import METADATA_PROCESS
 from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.method import Method, Request, Response, RpcError
 
-_POLL_INTERVAL_SECONDS = 0.5
-_CALL_TIMEOUT_SECONDS = 3.0
 _INJECTION_TIMEOUT_SECONDS = 30.0
 
 _Node = tuple[Role, int]
@@ -116,7 +114,7 @@ class MachineMonitor:
                 return [await network.call(f"agent-{index}", method, request, timeout)]
             return []
 
-        timeout = 3 * _CALL_TIMEOUT_SECONDS
+        timeout = 3 * protocol.AGENT_TIMEOUT_SECONDS
         reachable = [index for index in self._machine_indexes if index not in self.errors]
         return [
             item for items in await asyncio.gather(*map(call_agent, reachable)) for item in items
@@ -125,13 +123,13 @@ class MachineMonitor:
     async def _poll_forever(self, index: int) -> NoReturn:
         while True:
             await self._poll_agent(index)
-            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+            await asyncio.sleep(protocol.AGENT_POLL_INTERVAL_SECONDS)
 
     async def _poll_agent(self, index: int) -> None:
         async with self._locks[index]:
             try:
                 report = await self._context.network.call(
-                    f"agent-{index}", protocol.GET_REPORT, None, _CALL_TIMEOUT_SECONDS
+                    f"agent-{index}", protocol.GET_REPORT, None, protocol.AGENT_TIMEOUT_SECONDS
                 )
             except RpcError as error:
                 if self.is_starting or index not in self.errors:

@@ -9,6 +9,7 @@ from msgspec import structs
 
 from stamphunt.cluster.cluster_file import Cluster
 from stamphunt.cluster.processes import get_machine_index, list_processes
+from stamphunt.cluster.protocol import MAX_UNNOTICED_OUTAGE_SECONDS
 from stamphunt.faults.validation import use_real_disk_faults
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.layout import Layout
@@ -56,7 +57,7 @@ def plan_run(scenario: Scenario, cluster: Cluster | None) -> RunSpec:
     )
     _check_server_indexes(spec)
     if cluster is not None:
-        return _assign_machines(spec, cluster)
+        return _assign_machines(_allow_unnoticed_outage(spec), cluster)
     return assign_local_endpoints(
         structs.replace(
             spec,
@@ -106,6 +107,18 @@ def _check_server_indexes(spec: RunSpec) -> None:
             raise ConfigurationError(
                 f"faults.nodes = {fault.nodes}: the run has {node_count} {fault.role} nodes"
             )
+
+
+def _allow_unnoticed_outage(spec: RunSpec) -> RunSpec:
+    """Lengthen the contract's windows, so that a short outage of a machine does not use them up."""
+    contract = spec.contract
+    assert contract.late_write_window is not None
+    contract = structs.replace(
+        contract,
+        heal_window=contract.heal_window + MAX_UNNOTICED_OUTAGE_SECONDS,
+        late_write_window=contract.late_write_window + MAX_UNNOTICED_OUTAGE_SECONDS,
+    )
+    return structs.replace(spec, contract=contract)
 
 
 def _assign_machines(spec: RunSpec, cluster: Cluster) -> RunSpec:

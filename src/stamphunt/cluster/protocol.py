@@ -39,4 +39,9 @@ RECORD_FAULT: Method[tuple[bool, str], FaultEvent] = Method(
     "coordinator.record_fault", tuple[bool, str], FaultEvent
 )
 
+AGENT_POLL_INTERVAL_SECONDS = 0.5
+AGENT_TIMEOUT_SECONDS = 3.0
+# A machine can be away for this long without an entry in the fault timeline.
+MAX_UNNOTICED_OUTAGE_SECONDS = AGENT_POLL_INTERVAL_SECONDS + AGENT_TIMEOUT_SECONDS
+
 STATUS_KEY = "coordinator/status"

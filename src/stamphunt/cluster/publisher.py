@@ -169,7 +169,7 @@ class Publisher:
 
     async def _put_status(self, verdict: Verdict) -> None:
         """Let the other machines of a cluster read the status."""
-        if len(self.context.spec.machine_names) > 1 and not self.is_verify:
+        if len(self.context.spec.machine_names) > 1:
             await self.context.metadata.put(STATUS_KEY, msgpack.encode(_shorten_lists(verdict)))
 
     def _build_verdict(self) -> Verdict:
