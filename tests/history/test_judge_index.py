@@ -50,10 +50,6 @@ def test_sorted_index_equals_a_dictionary(seed, has_executor, tmp_path, monkeypa
         ]
         found = index.scan_keys(np.array(starts), np.array(ends), minimum, limit)
         assert found.tolist() == matching[:limit]
-        found = index.scan_keys(
-            np.array(starts), np.array(ends), minimum, limit, lambda keys: keys % 7 == 0
-        )
-        assert found.tolist() == [key for key in matching if key % 7 == 0][:limit]
 
         end = index.find_scan_end(starts[0], 20)
         assert end > starts[0]

@@ -11,7 +11,6 @@ from pathlib import Path
 import numpy as np
 
 from stamphunt.history.index.files import CorruptFileError
-from stamphunt.history.index.sorted_index import KeyFilter
 from stamphunt.history.judge_types import (
     BlockStates,
     JudgeCounts,
@@ -156,18 +155,13 @@ class Judge:
         return self.get_block_states(self.scan_addresses(starts, ends, changed_since, limit))
 
     def scan_addresses(
-        self,
-        starts: Int64Array,
-        ends: Int64Array,
-        changed_since: int,
-        limit: int,
-        address_filter: KeyFilter | None = None,
+        self, starts: Int64Array, ends: Int64Array, changed_since: int, limit: int
     ) -> Int64Array:
-        """Like `scan`, without the states. With `address_filter`, the extents bound the cost."""
+        """Like `scan`, without the states."""
         self._state.flush_blocks()
         self._state.compact_indexes()
         minimum = min(max(changed_since, 0), self.position + 1) << cache.FLAG_BITS
-        return self._state.blocks.scan_keys(starts, ends, minimum, limit, address_filter)
+        return self._state.blocks.scan_keys(starts, ends, minimum, limit)
 
     def find_scan_end(self, start: int, block_count: int) -> int:
         """Return an address above `start`, with roughly `block_count` written blocks between."""

@@ -6,7 +6,6 @@ rows in the newest run that has it.
 
 from bisect import bisect_right
 from collections import deque
-from collections.abc import Callable
 from concurrent.futures import Executor, Future
 from pathlib import Path
 
@@ -15,15 +14,13 @@ import numpy as np
 from stamphunt.history.index import kernels
 from stamphunt.history.index.files import FileStore
 from stamphunt.history.index.segment import Segment, freeze_array
-from stamphunt.model.arrays import BoolArray, Int64Array
+from stamphunt.model.arrays import Int64Array
 
 MERGE_FAN_IN = 4
 MERGE_STEP_ROWS = 1 << 17
 SEGMENT_ROWS = 1 << 20
 MAX_UNSAVED_ROWS = 1 << 15  # a smaller segment stays in memory until a checkpoint
 NO_END = (1 << 63) - 1
-
-KeyFilter = Callable[[Int64Array], BoolArray]
 
 
 class _Run:
@@ -126,17 +123,11 @@ class SortedIndex:
             capacity = count
 
     def scan_keys(
-        self,
-        starts: Int64Array,
-        ends: Int64Array,
-        minimum: int,
-        limit: int,
-        key_filter: KeyFilter | None = None,
+        self, starts: Int64Array, ends: Int64Array, minimum: int, limit: int
     ) -> Int64Array:
         """Return the first `limit` keys in the extents that have a last column >= `minimum`.
 
         The extents are sorted and disjoint. A key's last column must not decrease over time.
-        With `key_filter`, only the keys that it marks count, and all rows in the extents are read.
         """
         starts, ends = freeze_array(starts), freeze_array(ends)
         keys = np.zeros(0, np.int64)
@@ -149,19 +140,15 @@ class SortedIndex:
                     break
                 if segment.maximum < minimum:
                     continue
-                capacity = len(segment.rows) if key_filter else min(limit, len(segment.rows))
-                output = np.empty(capacity, np.int64)
+                output = np.empty(min(limit, len(segment.rows)), np.int64)
                 selected_ends = ends[selected]
                 if len(keys) == limit:
                     selected_ends = freeze_array(np.minimum(selected_ends, keys[-1]))
                 count = kernels.scan_keys(
                     segment.rows, segment.summary, starts[selected], selected_ends, minimum, output
                 )
-                found = output[:count]
-                if count and key_filter:
-                    found = found[key_filter(found)]
-                if len(found):
-                    parts = [freeze_array(part.reshape(-1, 1)) for part in (keys, found)]
+                if count:
+                    parts = [freeze_array(part.reshape(-1, 1)) for part in (keys, output[:count])]
                     keys = _merge_pair(parts)[:limit, 0]
         return keys
 
