@@ -119,7 +119,8 @@ def test_status_exits_with_its_verdict_also_on_a_closed_pipe(tmp_path, outcome, 
 def test_result_that_cannot_be_written_is_an_internal_error(tmp_path):
     write_run(tmp_path, make_layout(), make_verdict())
     with open("/dev/full", "wb") as full:
-        assert "No space" in run_stamphunt("status", tmp_path, exit_code=4, stdout=full).stderr
+        stderr = run_stamphunt("status", tmp_path, exit_code=4, stdout=full).stderr
+    assert stderr.startswith("error: cannot write a file: No space")
 
 
 def test_control_characters_are_escaped(tmp_path):

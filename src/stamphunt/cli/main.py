@@ -1,6 +1,7 @@
 """The entry point. It maps every way in which a command can end to an exit code."""
 
 import ctypes
+import errno
 import gc
 import importlib
 import os
@@ -55,7 +56,10 @@ def run_command_line(argv: Sequence[str]) -> int:
     except KeyboardInterrupt:
         print_message("interrupted")
         return EXIT_INTERRUPTED
-    except BaseException:  # including SystemExit from a library or an adapter
+    except BaseException as error:  # including SystemExit from a library or an adapter
+        if isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT):
+            print_message(f"error: cannot write {error.filename or 'a file'}: {error.strerror}")
+            return EXIT_INTERNAL_ERROR
         print_message(f"{traceback.format_exc()}internal error: stamphunt failed, with no verdict")
         return EXIT_INTERNAL_ERROR
     return exit_code
