@@ -11,7 +11,7 @@ therefore reused without being erased, and replay accepts every valid frame that
 import struct
 from typing import NamedTuple
 
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64, xxh3_64_intdigest
 
 from stamphunt.journal.protocol import SegmentId
 from stamphunt.journal.settings import Settings
@@ -71,10 +71,12 @@ class WriteAheadLog:
         return frames
 
     def encode_frames(self, frames: list[Frame]) -> bytes:
-        parts: list[bytes] = []
+        parts: list[bytes | memoryview] = []
         for (shard, epoch), offset, boundary, data in frames:
-            body = _FIELDS.pack(shard, epoch, offset, boundary, len(data)) + data
-            parts += _PREFIX.pack(_MAGIC, xxh3_64_intdigest(body, self._run_id)), body
+            fields = _FIELDS.pack(shard, epoch, offset, boundary, len(data))
+            checksum = xxh3_64(fields, self._run_id)
+            checksum.update(data)
+            parts += _PREFIX.pack(_MAGIC, checksum.intdigest()), fields, data
         return b"".join(parts)
 
     def commit_frames(self, extent: int, used_bytes: int, encoded_frames: bytes) -> None:
