@@ -51,3 +51,19 @@ took 32 s.
 
 The judge lag after a lost history node and the journal waits at the start of the load were found in
 that run too. [client-batching.md](client-batching.md#the-first-seconds-of-the-load) has the latter.
+
+## A pause of 2.5 s gave 156 false findings (namespaces)
+
+The coordinator polls each machine twice a second, with a timeout of 3 s. A shorter outage that restarts
+nothing left no event, so the heal window ran from each write and not from the machine's return.
+
+A lower timeout only moves the limit, and each false alarm on a busy machine restarts a final sweep.
+Documenting the limit leaves a wrong verdict under default settings. So a cluster adds the 3.5 s to the
+contract's windows. The price: there, a store may heal that much too late and pass. Several unnoticed
+outages within one window can still add up to more.
+
+## Shards drifted to one judge
+
+A client stayed with the next judge after a failure, for good. Under repeated faults of history nodes,
+shards that met on one judge never parted again. It was found by reading the code, not in a run. A
+client now asks the shard's own judge every 5 s, and returns once that one has caught up.

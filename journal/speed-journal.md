@@ -60,15 +60,6 @@ Two of three is 4 to 17% better in the medians. With direct AIO it gave the whol
 (517,000 against 526,000). All copies stays, for the recovery reasons in
 [journal-confirmation.md](journal-confirmation.md). All nodes shared one disk.
 
-## Goals missed
-
-| Goal | Measured | What stops it |
-|---|---|---|
-| 3 times etcd's rate | 2.2 times | The five cores |
-| 5 times its records per CPU-second | 2.4 times | A request costs 142 µs in all processes, and the goal allows 67. A bare RPC costs 40 µs, and compressing three copies 17. |
-| Half its p99 | 0.51 | The same cores: in a closed loop the wait follows the rate |
-| Wait p99 within 3 raw `fdatasync` and two round trips, 1.25 ms | 5.5 ms | A record crosses six sockets between single-threaded processes, and waits for the slowest of three members in each of three shards |
-
-The benchmark's profile is now flat: interpreter 38%, kernel 34%, zstd 8%, NumPy 8%, libc 7%. No variant
-above came near these goals. Not tried: one message per peer for all shards, compressing only at the
-leader, and a Numba transposition, which could save 5%.
+That design reached 2.2 times etcd's rate and 2.4 times its records per CPU-second, with a rated wait
+p99 of 5.5 ms. [journal-request-cost.md](journal-request-cost.md) continues from there, and revises the
+number of batches in flight.
