@@ -120,3 +120,12 @@ That removes the races on frequent blocks that the scenario asks for, so it was 
 checker's CPU time about the same: 60 s per run, against 66 s before, with other speed-ups in between. On
 a large address space neither is needed for most writes, since their blocks last until an audit. Those
 checks are skipped, by the rate of the write's rank.
+
+## The campaign after the checks before writes
+
+On seeds 1 to 13, which that work had not used: 300 of 300 bug-free runs passed, and 234 runs with bugs had
+no false finding and no forbidden miss. The share of all injections stayed at 93%. `bit_rot` rose from 89%
+to 92%, but so did its variant `none` (83% to 92%), so the gain is not shown by these seeds. `torn_write`
+stayed at 84%, and not the 88 to 90% of the development seeds. `early_ack` fell from 95% to 90%; it was 93%
+in the same campaign with a batch delay. With about 110 to 150 injections per cell, one standard error is
+about 3 points.

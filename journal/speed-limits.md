@@ -1,4 +1,4 @@
-# Batch delay, overload, and the remaining limits
+# Batch delay, and the remaining limits
 
 Figures are from an idle 32-core virtual machine unless stated.
 
@@ -12,17 +12,25 @@ Figures are from an idle 32-core virtual machine unless stated.
 | 2 ms | 12.5 | 4.1 / 7.2 | 0.818 |
 | 20 ms | 8.1 | 21 / 25 | 0.766 |
 
-In `benchmarks.campaign bugs`, 15 runs per value, a delay of 0 reported 135 of 156 injections, and 20 ms
-137 of 156, with no false finding. That comparison is weak: 14 runs at once overloaded the machine, so
-that the median blind interval was 85 ms even without a delay, and 131 ms with it. The default stays 0:
-2 ms saves only a tenth of the CPU time, and CPU time does not limit a run at this rate.
+A first comparison of detection rates was worthless: 14 runs at once overloaded the machine, so that the
+median blind interval was 85 ms even without a delay. It was repeated with one run per 4-core machine,
+on all nine bugs and seeds 1 to 13 of `benchmarks.campaign bugs`:
 
-## Abandoned reads in `nightly`
+| Delay | Injections reported | `stale_replica` | `early_ack` | `late_write` | Blind interval p50 / p99, ms | Checker CPU seconds |
+|---|---|---|---|---|---|---|
+| 0 | 93.5% (1,131/1,209) | 149/159 | 91/101 | 110/117 | 5.8 / 35.7 | 50.2 |
+| 20 ms | 93.3% (1,118/1,198) | 141/154 | 102/109 | 96/104 | 19.5 / 42.5 | 44.0 |
 
-See [store-overload.md](store-overload.md).
+Neither had a false finding, or missed a stored injection or a forbidden read. The guess that a delay
+costs detections was wrong for these bugs, whose effects last far longer than 20 ms. But a read that is
+stale for less than the blind interval cannot be found at all, and the campaign has no such bug. The
+default stays 0, because CPU time does not limit a run at these rates.
 
-## A history node's memory
+## Other limits
 
-The node's private memory was 496, 547, 553, 558, 615, 591, 603, 611 and 615 MiB at steps of 7.2 million
-writes. The run was stopped by a timeout before the last step. With checkpoints every 2 s, the journal's
-directory held 11.0 to 16.2 bytes per record and copy.
+| Subject | Entry |
+|---|---|
+| The journal's rate and wait | [journal-request-cost.md](journal-request-cost.md) |
+| The judge with many open operations | [judge-speed.md](judge-speed.md) |
+| Block queries and judge lag | [judge-scheduling.md](judge-scheduling.md) |
+| Abandoned reads in `nightly` | [store-overload.md](store-overload.md) |
