@@ -21,16 +21,17 @@ from stamphunt.model.records import RECORD_SIZE
 from stamphunt.model.scenario import KIB, MIB
 
 COMPARISONS = {">=": operator.ge, "<=": operator.le}
-PORCUPINE = "Porcupine, recorded:"
-LOOPBACK_ROUND_TRIP_MS = 0.1  # an allowance, not a measurement
+PORCUPINE_UNIFORM_RATE = 325_000
 
 
 class Row(NamedTuple):
+    """`peers` and `limits` map a name to its values, in the unit of `values`."""
+
     name: str
     values: list[float]
     goal: tuple[str, float] | None = None
-    peer: str = ""
-    limit: str = ""
+    peers: dict[str, list[float]] | None = None
+    limits: dict[str, list[float]] | None = None
 
 
 def run_benchmark(module, *arguments):
@@ -64,51 +65,58 @@ def measure_disk_bytes_per_second():
         return 256 * MIB / measure_sync_seconds(Path(directory), 256 * MIB)
 
 
-def format_number(value):
-    return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"
-
-
-def format_values(values):
-    spread = f" ({format_number(min(values))} to {format_number(max(values))})"
-    return format_number(median(values)) + (spread if len(values) > 1 else "")
-
-
 def measure_peak(options):
     run = run_whole_case("peak", options)
-    limit = f"stamps alone {format_number(1e6 / measure_stamp_microseconds())} per core"
-    yield Row("checker, block writes/s", run["block_writes_per_second"], (">=", 500_000), "", limit)
+    limits = {"stamps alone": [1e6 / measure_stamp_microseconds()]}
+    yield Row("checker, block writes/s", run["block_writes_per_second"], (">=", 500_000))
     per_cpu_second = run["block_writes_per_checker_cpu_second"]
-    yield Row("checker, block writes per CPU-second", per_cpu_second, (">=", 20_000), "", limit)
+    yield Row("checker, block writes per CPU-second", per_cpu_second, (">=", 20_000), limits=limits)
     yield Row("judge lag p99 at peak, ms", run["judge_lag_p99_ms"], ("<=", 1000))
+    yield Row("journal wait p99 at peak, ms", run["journal_wait_p99_ms"])
+    yield Row("checked write fraction at peak", run["checked_write_fraction"])
 
 
 def measure_reference(options):
-    rates = run_whole_case("reference", options)["block_writes_per_second"]
+    run = run_whole_case("reference", options)
     # Three replicas write each block to a log and to a data file.
-    limit = f"disk {format_number(measure_disk_bytes_per_second() / (6 * 4 * KIB))}"
-    yield Row("reference store under kills, block writes/s", rates, (">=", 20_000), "", limit)
+    limits = {"disk": [measure_disk_bytes_per_second() / (6 * 4 * KIB)]}
+    name, rates = "reference store under kills", run["block_writes_per_second"]
+    yield Row(f"{name}, block writes/s", rates, (">=", 20_000), limits=limits)
+    yield Row(f"{name}, journal wait p99, ms", run["journal_wait_p99_ms"])
+    yield Row(f"{name}, per checker CPU-second", run["block_writes_per_checker_cpu_second"])
 
 
 def measure_journal(options):
-    etcd, ours = run_journal_cases(options, "etcd", "peak")
+    bare, etcd, ours = run_journal_cases(options, "bare", "etcd", "peak")
     stored_bytes = ours["bytes_per_record"]
     disk_rate = measure_disk_bytes_per_second() / (3 * (RECORD_SIZE + median(stored_bytes)))
-    for name, key, comparison, ratio, limit in (
-        ("records/s", "records_per_second", ">=", 3, f"disk {format_number(disk_rate)}"),
-        ("records per CPU-second", "records_per_cpu_second", ">=", 5, ""),
-        ("p99, ms", "p99_ms", "<=", 0.5, ""),
+    for name, key, comparison, ratio, other_limits in (
+        ("records/s", "records_per_second", ">=", 3, {"disk": [disk_rate]}),
+        ("records per CPU-second", "records_per_cpu_second", ">=", 5, {}),
+        ("p99, ms", "p99_ms", "<=", 0.5, {}),
     ):
-        goal, peer = (comparison, ratio * median(etcd[key])), f"etcd {format_values(etcd[key])}"
-        yield Row(f"journal, {name}", ours[key], goal, peer, limit)
+        goal = comparison, ratio * median(etcd[key])
+        limits = {"bare sockets": bare[key]} | other_limits
+        yield Row(f"journal, {name}", ours[key], goal, {"etcd": etcd[key]}, limits)
     yield Row("history, bytes per record and copy", stored_bytes, ("<=", 16))
 
 
 def measure_journal_wait(options):
-    raw_ms = run_journal_cases(options, "fdatasync")[0]["p99_ms"]
-    waits = run_whole_case("rated", options)["journal_wait_p99_ms"]
-    goal = "<=", 3 * median(raw_ms) + 2 * LOOPBACK_ROUND_TRIP_MS
-    limit = f"fdatasync {format_values(raw_ms)}"
-    yield Row("journal wait p99 at 20,000 block writes/s, ms", waits, goal, "", limit)
+    cases = "fdatasync", "fdatasync_3_writers", "round_trip"
+    one_writer, three_writers, round_trip = run_journal_cases(options, *cases)
+    run = run_whole_case("rated", options)
+    goal = "<=", 3 * median(one_writer["p99_ms"]) + 2 * median(round_trip["p50_ms"])
+    for percentile, row_goal in ("p99", goal), ("p50", None):
+        key = f"{percentile}_ms"
+        limits = {
+            "fdatasync": one_writer[key],
+            "fdatasync, 3 writers": three_writers[key],  # the history nodes share one disk
+            "round trip": round_trip[key],
+        }
+        name = f"journal wait {percentile} at 20,000 block writes/s, ms"
+        yield Row(name, run[f"journal_wait_{key}"], row_goal, limits=limits)
+    yield Row("block writes per CPU-second at 20,000/s", run["block_writes_per_checker_cpu_second"])
+    yield Row("checked write fraction at 20,000/s", run["checked_write_fraction"])
 
 
 def measure_failover(options):
@@ -120,21 +128,27 @@ def measure_failover(options):
 def measure_judge(options):
     arguments = "--blocks", 0, "--repeats", options.repeats, "--directory", Path.cwd()
     (figures,) = run_benchmark("judge", *arguments)
-    limit = f"memory {format_number(max(figures['operations/s: limit, reading the records once']))}"
+    limits = {
+        "reading the records": [max(figures["operations/s: limit, reading the records once"])]
+    }
     for key, rates in figures.items():
         if key.endswith("linearizable"):
             name = key.removeprefix("operations/s: ").removesuffix(", linearizable")
-            peer = f"{PORCUPINE} 325,000" if name == "uniform, 256 open" else ""
-            yield Row(f"judge, operations/s, {name}", rates, (">=", 3_000_000), peer, limit)
+            is_recorded = name == "uniform, 256 open"
+            peers = {"Porcupine, recorded": [PORCUPINE_UNIFORM_RATE]} if is_recorded else None
+            yield Row(f"judge, operations/s, {name}", rates, (">=", 3_000_000), peers, limits)
 
 
-def measure_history_files(_):
-    (figures,) = run_benchmark("history", "files", "--directory", Path.cwd())
-    peer = f"msgspec, parsing only {format_values(figures[_rate_key('peer_msgspec_parse_only')])}"
-    limit = f"read {format_number(max(figures[_rate_key('limit_read_only')]))}"
-    yield Row("check FILE, operations/s", figures[_rate_key("check")], (">=", 650_000), peer, limit)
+def measure_history_files(options):
+    arguments = "files", "--repeats", options.repeats, "--directory", Path.cwd()
+    (figures,) = run_benchmark("history", *arguments)
+    peers = {"msgspec, parsing only": figures[_rate_key("peer_msgspec_parse_only")]}
+    limits = {"reading the file": figures[_rate_key("limit_read_only")]}
+    rates = figures[_rate_key("check")]
+    yield Row("check FILE, operations/s", rates, (">=", 650_000), peers, limits)
     yield Row("check DIR, operations/s", figures[_rate_key("check_saved_run")])
     yield Row("export, operations/s", figures[_rate_key("export")])
+    yield Row("explain on a saved run, s", figures["explain_saved_run_seconds"])
 
 
 def _rate_key(name):
@@ -164,8 +178,8 @@ def measure_audit(options):
     for mode in "memory", "direct I/O":
         ours = figures[f"{mode}: scanner, GB per CPU-second"]
         fio = figures[f"{mode}: fio verify=crc32c, GB per CPU-second"]
-        goal, peer = (">=", 2 * median(fio)), f"fio {format_values(fio)}"
-        yield Row(f"scanner, {mode}, GB per CPU-second", ours, goal, peer)
+        goal = ">=", 2 * median(fio)
+        yield Row(f"scanner, {mode}, GB per CPU-second", ours, goal, {"fio": fio})
     for name, key, fio_key, comparison, ratio in (
         ("scanner, GB/s", "disk: scanner, GB/s", "disk: fio plain read, GB/s", ">=", 0.9),
         (
@@ -178,9 +192,9 @@ def measure_audit(options):
     ):
         fio = figures[fio_key]
         goal = comparison, ratio * median(fio)
-        yield Row(name, figures[key], goal, "", f"plain read {format_values(fio)}")
+        yield Row(name, figures[key], goal, limits={"plain read": fio})
     ratios = figures["final audit: bytes per byte of traffic (goal 100,000)"]
-    yield Row("audited bytes per byte of traffic", ratios, (">=", 100_000), "full comparison 1")
+    yield Row("audited bytes per byte of traffic", ratios, (">=", 100_000))
 
 
 def measure_commands(_):
@@ -205,13 +219,31 @@ GROUPS = {
 }
 
 
+def format_number(value):
+    return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"
+
+
+def format_values(values):
+    spread = f" ({format_number(min(values))} to {format_number(max(values))})"
+    return format_number(median(values)) + (spread if len(values) > 1 else "")
+
+
+def format_comparisons(row, values_by_name):
+    return "; ".join(
+        f"{name}: {format_values(values)}, "
+        f"ratio {format_number(median(row.values) / median(values))}"
+        for name, values in (values_by_name or {}).items()
+    )
+
+
 def format_row(row):
     goal = ""
     if row.goal:
         comparison, threshold = row.goal
         is_met = COMPARISONS[comparison](median(row.values), threshold)
         goal = f"{comparison} {format_number(threshold)}: {'met' if is_met else 'MISSED'}"
-    return f"| {row.name} | {format_values(row.values)} | {goal} | {row.peer} | {row.limit} |"
+    peers, limits = format_comparisons(row, row.peers), format_comparisons(row, row.limits)
+    return f"| {row.name} | {format_values(row.values)} | {goal} | {peers} | {limits} |"
 
 
 def main():

@@ -39,7 +39,6 @@ STEP_COUNT = 10
 BATCH_WINDOWS = 8
 MAX_UNJUDGED_RECORDS = 1 << 18
 PREFILL_EXTENT_BYTES = 4 << 30
-REPEAT_COUNT = 3
 GOALS = {"check_operations_per_second": 650_000, "block_state_p99_ms": 5, "judge_lag_p99_ms": 1000}
 
 
@@ -117,7 +116,7 @@ def get_directory_bytes(directory, pattern="**/*"):
     return sum(sizes.values())
 
 
-async def measure_files(directory, operation_count):
+async def measure_files(directory, operation_count, repeat_count):
     scenario = Scenario(workload=WorkloadSettings(file_size=1 << 30))
     async with HistoryCluster(directory, scenario, settings=Settings()) as cluster:
         load = Load(cluster, is_skewed=True)
@@ -163,7 +162,7 @@ async def measure_files(directory, operation_count):
     rounds = [
         {f"{name}_operations_per_second": round(operation_count / f()) for name, f in rates.items()}
         | {f"{name}_seconds": round(function(), 2) for name, function in durations.items()}
-        for _ in range(REPEAT_COUNT)
+        for _ in range(repeat_count)
     ]
     figures = {name: sorted(item[name] for item in rounds) for name in rounds[0]}
     return {"operations": operation_count, "file_bytes": path.stat().st_size} | figures
@@ -305,6 +304,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="*", metavar="CASE", help="files or growth; default: both")
     parser.add_argument("--operations", type=int, default=5_000_000, help="of `files`")
+    parser.add_argument("--repeats", type=int, default=3, help="of `files`")
     parser.add_argument("--million-writes", type=float, default=72, help="of `growth`")
     parser.add_argument("--rate", type=int, default=20_000, help="block writes/s during queries")
     parser.add_argument("--checkpoint-interval", type=float, default=2.0, help="in seconds")
@@ -325,7 +325,9 @@ def main():
     for case in options.cases or ["files", "growth"]:
         with tempfile.TemporaryDirectory(dir=options.directory) as directory:
             if case == "files":
-                report(uvloop.run(measure_files(Path(directory), options.operations)))
+                report(
+                    uvloop.run(measure_files(Path(directory), options.operations, options.repeats))
+                )
             else:
                 uvloop.run(measure_growth(Path(directory), options, report))
 

@@ -44,22 +44,32 @@ PACED_RECORDS_PER_SECOND = 80_000
 SETUP_TIMEOUT_SECONDS = 60
 
 
-def measure_fdatasync(directory, seconds):
-    descriptor = os.open(directory / "raw", os.O_RDWR | os.O_CREAT)
-    os.write(descriptor, bytes(8 << 20))
-    os.fsync(descriptor)
-    waits, deadline = [], time.monotonic() + min(seconds, 2)
+def time_overwrites(descriptor, seconds):
+    """Return the seconds of each 4 KiB overwrite with fdatasync."""
+    waits, deadline = [], time.monotonic() + seconds
     while (started_at := time.monotonic()) < deadline:
         os.pwrite(descriptor, os.urandom(4096), len(waits) % 2048 * 4096)
         os.fdatasync(descriptor)
         waits.append(time.monotonic() - started_at)
-    os.close(descriptor)
-    return summarize_waits(waits)
+    return waits
+
+
+async def measure_fdatasync(directory, seconds, writer_count=1):
+    """Each writer is a thread with a preallocated file of its own."""
+    with ExitStack() as stack:
+        descriptors = []
+        for index in range(writer_count):
+            descriptors.append(os.open(directory / f"raw-{index}", os.O_RDWR | os.O_CREAT))
+            stack.callback(os.close, descriptors[-1])
+            os.write(descriptors[-1], bytes(8 << 20))
+            os.fsync(descriptors[-1])
+        writers = (asyncio.to_thread(time_overwrites, item, seconds) for item in descriptors)
+        return summarize_waits(np.concatenate(await asyncio.gather(*writers)))
 
 
 def summarize_waits(waits):
     values = np.percentile(waits, [50, 99, 100]) * 1000
-    return dict(zip(["p50_ms", "p99_ms", "max_ms"], values.round(2).tolist(), strict=True))
+    return dict(zip(["p50_ms", "p99_ms", "max_ms"], values.round(3).tolist(), strict=True))
 
 
 async def apply_load(generate_load, servers, seconds, client_count, generator_count, fault=None):
@@ -176,7 +186,7 @@ async def measure_etcd(directory, seconds):
         etcd.kill()
 
 
-async def measure_bare_servers(_, seconds):
+async def measure_bare_servers(_, seconds, connection_count=CONNECTION_COUNT):
     with ExitStack() as stack:
         addresses, servers = [], []
         for _ in range(3):
@@ -187,14 +197,15 @@ async def measure_bare_servers(_, seconds):
             stack.enter_context(servers[-1])
             stack.callback(servers[-1].kill)
         load = partial(journal_load.saturate_bare_servers, addresses)
-        figures, _ = await apply_load(load, servers, seconds, CONNECTION_COUNT, GENERATOR_COUNT)
+        generator_count = min(connection_count, GENERATOR_COUNT)
+        figures, _ = await apply_load(load, servers, seconds, connection_count, generator_count)
         return figures
 
 
 CASES = {
-    "fdatasync": lambda directory, seconds: asyncio.to_thread(
-        measure_fdatasync, directory, seconds
-    ),
+    "fdatasync": measure_fdatasync,
+    "fdatasync_3_writers": partial(measure_fdatasync, writer_count=3),
+    "round_trip": partial(measure_bare_servers, connection_count=1),
     "bare": measure_bare_servers,
     "etcd": measure_etcd,
     "peak": measure_journal,
@@ -222,7 +233,7 @@ def main():
                 runs.append(uvloop.run(CASES[name](Path(directory), options.seconds)))
             if not options.json:
                 figures = " ".join(f"{key}={value}" for key, value in runs[-1].items())
-                print(f"{name:17}{figures}", flush=True)
+                print(f"{name:20}{figures}", flush=True)
     if options.json:
         print(json.dumps(results))
 
