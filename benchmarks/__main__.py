@@ -195,6 +195,7 @@ def measure_audit(options):
         yield Row(name, figures[key], goal, limits={"plain read": fio})
     ratios = figures["final audit: bytes per byte of traffic (goal 100,000)"]
     yield Row("audited bytes per byte of traffic", ratios, (">=", 100_000))
+    yield from (Row(key, figures[key]) for key in figures if key.startswith("audit traffic"))
 
 
 def measure_commands(_):

@@ -143,6 +143,18 @@ async def measure_final_audit(directory: Path, size: int, repeats: int) -> dict[
     return figures
 
 
+async def measure_difference_traffic(directory: Path, block_count: int) -> int:
+    """Return the traffic bytes of a final audit in which one of `block_count` blocks differs."""
+    options = {"file_count": 1, "file_blocks": block_count, "block_size": 512}
+    async with start_cluster(directory, **options) as cluster:
+        for address in range(0, block_count, 64):
+            await cluster.write(address, count=64)
+        cluster.store.apply_write(block_count // 3, 0, servers=[0])
+        progress = await cluster.run_final()
+        assert [address for _, address, _ in cluster.list_findings()] == [block_count // 3]
+        return progress.traffic_bytes
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--directory", type=Path, default=Path(tempfile.gettempdir()))
@@ -156,6 +168,10 @@ def main() -> None:
     figures |= measure_scanner(arguments.directory, size, repeats, is_disk=True)
     with tempfile.TemporaryDirectory(dir=arguments.directory) as name:
         figures |= uvloop.run(measure_final_audit(Path(name), size, repeats))
+    for block_count in 1 << 12, 1 << 18:
+        with tempfile.TemporaryDirectory(dir=arguments.directory) as name:
+            traffic_bytes = uvloop.run(measure_difference_traffic(Path(name), block_count))
+        figures[f"audit traffic: bytes, 1 of {block_count:,} blocks differs"] = [traffic_bytes]
     if arguments.json:
         print(json.dumps(figures))
         return
