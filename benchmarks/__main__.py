@@ -55,7 +55,7 @@ def run_whole_case(name, options):
 
 
 def run_journal_cases(options, *cases):
-    arguments = "--repeats", options.repeats, "--directory", Path.cwd(), "--seconds", 3
+    arguments = "--repeats", options.repeats, "--directory", Path.cwd()
     (results,) = run_benchmark("journal", *arguments, "--cases", *cases)
     return [collect_columns(results[case]) for case in cases]
 
