@@ -55,6 +55,11 @@ the cores were rotated.
 that fails early also no longer holds a client back, so an overloaded run issues more requests. That
 takes CPU time from the store at 40 times the rate, and turned the last run above into `inconclusive`.
 
+**A mistake in the first version.** The one batch that spanned an outage counted as a latency sample, so a
+healthy store shed its backlog afterwards: up to 38% of a run's reads after one partition of 2 s, against
+none before. The independent check found it. A sample is now the smaller of two successive latencies.
+The tables above were not measured again.
+
 **Limit.** With a fifth of the CPU time, each of 60 processes waits too long for its turn, and the journal
 wait alone is 3 s. Nothing that the store drops helps then. A restarted server also rejoined only after
 that overload, in both versions, so a short heal window can still be missed on such a machine.

@@ -60,7 +60,7 @@ class _Route:
         self._connection: Connection | None = None
         self._reply: asyncio.Future[list[Result]] | None = None
         self._has_write_error = False
-        self._mean_latency = 0.0
+        self._mean_latency = self._previous_latency = 0.0
         self._watcher: asyncio.Task[None] | None = None
         self.queue: deque[_Entry] = deque()
         self.has_queued = asyncio.Event()
@@ -88,7 +88,9 @@ class _Route:
                 locate_seconds = _MIN_LOCATE_SECONDS
                 latency = loop.time() - sent_at
                 self._suspicion_timeout.add_sample(latency)
-                self._mean_latency += _LATENCY_SAMPLE_WEIGHT * (latency - self._mean_latency)
+                # One slow batch has spanned an outage, and is no sign of overload.
+                sample, self._previous_latency = min(latency, self._previous_latency), latency
+                self._mean_latency += _LATENCY_SAMPLE_WEIGHT * (sample - self._mean_latency)
                 self._shed_entries()
             if not self.queue:
                 self.has_queued.clear()

@@ -1,0 +1,55 @@
+"""The gateway's load shedding, on virtual time."""
+
+import asyncio
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from stamphunt.filestore.gateway import _Entry, _Route
+from stamphunt.filestore.messages import Kind, Operation, Result, Status
+from stamphunt.runtime.latency import AdaptiveTimeout
+from tests.support.simulation.loop import SimulatedLoop
+
+TIMEOUT_SECONDS = 1000
+
+
+class Session:
+    def __init__(self):
+        self.statuses = asyncio.Queue()
+
+    def notify(self, _, results):
+        for result in results:
+            self.statuses.put_nowait(result.status)
+
+
+async def collect_statuses(latencies):
+    """One operation is queued during each batch."""
+
+    def queue_operation():
+        operation = Operation(0, 0, Kind.READ, 0, 1, 1, 1, time.monotonic() + TIMEOUT_SECONDS)
+        route.queue.append(_Entry(operation, session, 0))
+        route.has_queued.set()
+
+    async def send_batch(operations):
+        if latencies:
+            await asyncio.sleep(latencies.pop(0))
+            queue_operation()
+        return [Result(operation.id, Status.OK) for operation in operations]
+
+    spec, session = SimpleNamespace(layout=SimpleNamespace(block_size=512)), Session()
+    route = _Route(SimpleNamespace(network=None, spec=spec), [0], AdaptiveTimeout(1e9))
+    route._send_batch, operation_count = send_batch, len(latencies) + 1
+    queue_operation()
+    task = asyncio.create_task(route.run())
+    statuses = [await session.statuses.get() for _ in range(operation_count)]
+    task.cancel()
+    return statuses
+
+
+@pytest.mark.parametrize(
+    ("latencies", "last_status"), [([1, 5000, 1], Status.OK), ([1, 5000, 5000], Status.UNKNOWN)]
+)
+def test_lasting_slowness_sheds_load_but_one_outage_does_not(latencies, last_status):
+    statuses = SimulatedLoop().run_until_complete(collect_statuses(list(latencies)))
+    assert statuses == [Status.OK] * 3 + [last_status]
