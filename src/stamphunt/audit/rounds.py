@@ -8,6 +8,7 @@ import asyncio
 import logging
 import math
 from collections import deque
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -70,6 +71,7 @@ class Rounds:
         self._update_lanes()
         if self._settings.interval and self._lanes:
             async with asyncio.TaskGroup() as group:
+                group.create_task(self._connect_to_scanners())
                 group.create_task(self._collect_writes())
                 while True:
                     self._start_rounds(group)
@@ -90,6 +92,13 @@ class Rounds:
                 else:
                     unaudited.append(event)
         return unaudited
+
+    async def _connect_to_scanners(self) -> None:
+        """The first rounds would do all TLS handshakes at once, and stall the coordinator."""
+        context = self._comparator.context
+        for index in range(context.spec.get_node_count("server")):
+            with suppress(RpcError):
+                await context.network.get_connection(f"scanner-{index}")
 
     def _is_audited(self, event: FaultEvent) -> bool:
         if event.end_seconds is None or self._collected_seconds < event.end_seconds:
