@@ -121,8 +121,9 @@ def measure_journal_wait(options):
 
 def measure_failover(options):
     for action in ("kill", "pause", "partition"):
-        waits = run_whole_case(f"failover-{action}", options)["journal_wait_max_ms"]
-        yield Row(f"longest journal wait, {action}, ms", waits, ("<=", 1000))
+        run = run_whole_case(f"failover-{action}", options)
+        yield Row(f"longest journal wait, {action}, ms", run["journal_wait_max_ms"], ("<=", 1000))
+        yield Row(f"judge lag p99, {action}, ms", run["judge_lag_p99_ms"], ("<=", 1000))
 
 
 def measure_judge(options):
@@ -162,6 +163,8 @@ def measure_growth(options):
         stage = f"after {step['block_writes']:,} writes"
         yield Row(f"block query p99 {stage}, ms", [step["block_state_p99_ms"]], ("<=", 5))
         yield Row(f"history node {stage}, private MiB", [step["node_private_mib"]], ("<=", 1024))
+    yield Row("block query p99 over all steps, ms", [step["block_state_p99_ms"] for step in steps])
+    yield Row("history node at the end, resident MiB", [steps[-1]["node_resident_mib"]])
     lags = [step["judge_lag_p99_ms"] for step in steps]
     yield Row("judge lag p99 while the index grows, ms", lags, ("<=", 1000))
 
