@@ -27,9 +27,8 @@ from tests.independent.store import WRITE_DEFECTS, DirectoryStore
 DURATION_SECONDS = 14
 NODE_COUNTS = {"checker": 3, "client": 2, "coordinator": 1, "server": 5}
 # One shard receives enough records to fill chunk files, which hold 131,072 each.
-# The rate can overload the store, which then fails most reads.
+# It needs about six idle cores: an overloaded store fails most reads, which is `inconclusive`.
 HIGH_RATE_SETTINGS = {
-    "audit": {"max_abandoned_read_fraction": 1},
     "checker": {"shard_count": 1},
     "workload": {"block_writes_per_second": 5000, "write_blocks": [1, 1], "read_blocks": [1, 1]},
 }
@@ -129,7 +128,7 @@ def apply_cluster_outages(run, generator, settings, defects):
     run.apply_outages(outages, steps)
 
 
-def run_seed(directory, seed, is_cluster):
+def run_seed(directory, seed, is_cluster, is_high_rate):
     generator = random.Random(seed)
     mode = ("reference", "directories", "reference", "defects")[seed % 4]
     settings = {
@@ -139,7 +138,7 @@ def run_seed(directory, seed, is_cluster):
         "checker": {"shard_count": generator.choice([0, 1, 5])},
         "workload": {"client_count": 6, "block_writes_per_second": 700},
     }
-    if seed % 8 == 4:
+    if is_high_rate:
         settings = merge_settings(settings, HIGH_RATE_SETTINGS)
     run_type = RecordedClusterRun if is_cluster else RecordedRun
     apply_faults = apply_cluster_outages if is_cluster else apply_local_faults
@@ -163,12 +162,14 @@ def main():
     parser.add_argument("first_seed", type=int)
     parser.add_argument("last_seed", type=int)
     parser.add_argument("--cluster", action="store_true")
+    parser.add_argument("--high-rate", action="store_true")
     options = parser.parse_args()
     failure_count = 0
     for seed in range(options.first_seed, options.last_seed + 1):
         directory = (options.directory / f"seed-{seed}").absolute()
         try:
-            print(f"seed={seed} ok: {run_seed(directory, seed, options.cluster)}", flush=True)
+            summary = run_seed(directory, seed, options.cluster, options.high_rate)
+            print(f"seed={seed} ok: {summary}", flush=True)
             shutil.rmtree(directory)
         except AssertionError:
             failure_count += 1

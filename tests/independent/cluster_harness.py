@@ -126,6 +126,7 @@ class RecordedClusterRun(RecordedRun):
         self.interrupted_replicas |= {
             REPLICAS[outage.index] for outage in outages if outage.role == "server"
         }
+        self.has_client_outage |= any(outage.role == "client" for outage in outages)
         steps = [step for outage in outages for step in self._list_steps(outage)]
         self.wait_for_status(lambda status: status["phase"] not in (None, "starting", "prefill"))
         previous_seconds = 0

@@ -20,6 +20,7 @@ from tests.support.runs import Run, is_alive, run_command, wait_until
 ENTRY_POINTS = """[stamphunt.adapters]
 recorded_reference = tests.independent.recording_adapters:RecordedReferenceTarget
 recorded_directories = tests.independent.recording_adapters:RecordedDirectoryTarget
+recorded_sparse = tests.independent.sparse_adapter:RecordedSparseTarget
 """
 
 BASE_SETTINGS = {
@@ -69,6 +70,8 @@ class RecordedRun(Run):
         self.record_directory.mkdir()
         self.store = store
         self.interrupted_replicas = set()  # a finding may list these as unreachable
+        self.killed_paths = set()  # the record files that existed when the whole run was killed
+        self.has_client_outage = False  # one that the verdict's faults may lack
         environment = {
             **os.environ,
             "PYTHONPATH": f"{metadata_directory.parent}:{Path(__file__).parents[2]}",
@@ -115,6 +118,7 @@ class RecordedRun(Run):
         self.process.kill()
         self.process.wait()
         wait_until(lambda: not any(map(is_alive, processes)))
+        self.killed_paths = set(self.record_directory.iterdir())
 
     def kill_and_resume(self):
         self.kill()
@@ -125,6 +129,12 @@ class RecordedRun(Run):
         self.verdict = self.wait_for_verdict(expected_verdict)
         self.exit_time = time.monotonic()
         self.record = oracle.load_record(self.record_directory)
+        # Clients exit without closing their sessions, so only the faults tell which were killed.
+        nodes = [fault["node"] for fault in self.verdict["faults"]]
+        if not (self.has_client_outage or any(node.startswith("client") for node in nodes)):
+            for path in set(self.record_directory.iterdir()) - self.killed_paths:
+                with path.open() as file:
+                    self.record.closed_writers |= {json.loads(line)["writer"] for line in file}
         result = run_command("export", self.directory)
         assert result.returncode == 0, result.stderr
         self.history = [json.loads(line) for line in result.stdout.splitlines()]
