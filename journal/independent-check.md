@@ -52,8 +52,8 @@ of all journals followed by SIGKILL of the whole run.
 3. `--resume` hung, and ignored SIGTERM, if the run was killed during a client host's fault. The
    agent undid the fault before the metadata store was up. Campaign seed 103 found it. Fixed.
 4. A run that was killed between a fault's event and its application skipped that fault, and passed
-   without a warning. Seen once, with seed 104; it depends on timing. A warning was added; this
-   check has not retested it.
+   without a warning. Seen once, with seed 104; it depends on timing. A warning was added, which
+   seed 413 later produced.
 
 ## Campaign
 
@@ -100,8 +100,7 @@ Each was tried once or twice, outside the suite.
 
 ## Not checked
 
-- Clock steps, separate physical machines and the full scale. The block index's merges need more
-  blocks than these runs write.
+- Clock steps, separate physical machines and the full scale.
 - Loss of a device cache. The suite's power losses are emulated; every eighth campaign seed uses
   real file systems, and then the oracle does not read the stored replicas.
 - The prefill's intents, order between different blocks, and `reverted_write`.
@@ -167,10 +166,10 @@ The source changed during the campaign, from f58adba to 8dea670.
 
 - Seed 7: the harness required a state of `wrong` or `correct` for a replica whose machine was down.
   `unreachable` is documented, and is now accepted for a machine that had an outage.
-- Seeds 108 and 116: every eighth seed now offers 5,000 block writes/s to one shard, because 700 never
+- Seeds 108 and 116: every eighth seed then offered 5,000 block writes/s to one shard, because 700 never
   filled a journal chunk. On 4 shared cores that overloads the store. In the record of seed 108, two
-  thirds of the reads failed or took over 1 s, so `inconclusive` was right. Those seeds now set
-  `max_abandoned_read_fraction = 1`, so that the history is checked.
+  thirds of the reads failed or took over 1 s, so `inconclusive` was right. Those seeds then set
+  `max_abandoned_read_fraction = 1`, which the [next check](#review-of-changed-tests-since-f58adba) undid.
 
 All three met every check after these changes. No run had a false or a missing finding.
 
@@ -200,3 +199,82 @@ All three met every check after these changes. No run had a false or a missing f
 Defect 5: a server machine that was paused for 2.5 s left no event. A store that healed 5.5 s later,
 inside its 6 s window, got 156 findings. `docs/clusters.md` promised a window after every outage. It
 now states the limit, because a lower threshold would restart final audits on busy machines.
+
+## Large runs, and the check before the release
+
+A fourth model, which wrote none of the code, read the changes since f58adba and repeated the check
+on 24 cores of a shared machine. The earlier runs wrote too few blocks to evict the judge's cache,
+merge an index on a thread, or build the audit's windows.
+
+| Option for a store with millions of blocks | Decision |
+|---|---|
+| The directory store, with its JSON record | Rejected without a trial: it needs a connection per request, and an object per operation |
+| Three sparse copies in memory | Rejected without a trial: a write of a few blocks takes a page or two in each |
+| One sparse copy, with three views per replica set, and a binary record | Used. A defect changes a view, so the files tell the expected content |
+
+```sh
+python -m tests.independent.large_run DIR 2 --defects   # 4 minutes, 6 GB of /dev/shm
+```
+
+A run kills, pauses, cuts off, fills and wipes history nodes, and is killed and resumed once. About
+2,000 blocks from the first tenth of the load are damaged after half of it. The findings, `check DIR`,
+`check FILE` of the export, every exported intent and outcome, and up to 24 answers of `explain` are
+compared with the record. A deleted intent or outcome, a false outcome and a duplicate each failed it.
+
+| Seed | History nodes, shards | Space | Block operations | Fault events | Result |
+|---|---|---|---|---|---|
+| 2 | 3, 2 | 16 GiB | 12.0 million | 19 | 1,408 findings, exact |
+| 3 | 10, 10 | 1 PiB | 6.0 million | 40 | `pass` |
+| 4 | 3, 1 | 4 GiB | 14.4 million | 24 | 922 findings, exact |
+| 5: f58adba until the kill | 3, 1 | 8 GiB | 10.0 million | 16 | 1,269 findings, exact; `verify` found every stored defect |
+| 6 | 8, 1 | 4 GiB | 12.0 million | 58 | `pass` |
+| 7 | 12, 3 | 1 PiB | 9.9 million | 52 | 1,363 findings, exact |
+| 8: f58adba to the end | 3, 2 | 16 GiB | 7.0 million | 12 | 1,428 findings, exact; `verify` likewise |
+| 10 | 9, 3 | 1 PiB | 10.0 million | 40 | `pass` |
+| 11 | 3, 1 | 16 GiB | 9.0 million | 15 | 1,417 findings, exact |
+
+A defect in the read path is expected only if a client's read of that block is journaled. Seeds 4 and
+6 had 29 and 24 million records in one shard, and merged runs of the operation index. Seeds 10 and 11
+ran at 85e68c2, and the others at bd014c7, as did the short seeds 1 and 9 (16 history nodes).
+
+| Other checks | Commit | Result |
+|---|---|---|
+| `pytest tests/independent -n 4` | bd014c7 | 29 passed |
+| Local seeds 201 to 242 | bd014c7 | 41 met every check. Seed 228 is explained below |
+| Cluster seeds 201 to 231 | bd014c7 | 31 met every check |
+| `--high-rate`: local seeds 108, 116 and 301 to 304, cluster seeds 301 to 304 | bd014c7 | 10 met every check |
+| Small runs of f58adba: finished, and killed under load on both stores | bd014c7 | `--resume` and `verify` were exact; `export`, `explain` and `status` printed what f58adba prints |
+| 1,500 random histories: the judge of f58adba against this one with a tiny cache, queries, restores and threaded merges | bd014c7 | The same 40,138 events, counts and block states |
+| `pytest tests/independent -n 4` | 85e68c2 | 28 passed and one failed; 29 passed once the check was corrected, as explained below |
+| Local seeds 401 to 415 and 421 to 428 | 85e68c2 | 21 met every check. Seeds 408 and 413 are explained below |
+| Cluster seeds 401 to 410 and 421 to 425 | 85e68c2 | 15 met every check |
+
+No run had a false or a missing finding, or lost a record.
+
+### Failures
+
+- Seed 228 is `inconclusive`, and stays a failure of the campaign. Its faults cut off both client hosts
+  or most servers for 11 of 14 s. The record has 2,916 timely reads of 9,477, which is the number that
+  the run judged, and every other check held. f58adba is `inconclusive` on that seed too.
+- Defect 6, from comparing those two records: after an outage the reference store's gateway shed
+  operations of a healthy store, because the batch that spanned the outage entered its mean latency.
+  After one 2 s partition, 242 to 2,423 of about 6,400 reads failed, against none at f58adba. That
+  moves a run toward `inconclusive`. With 18f2643 no read failed in three runs.
+- Clients exit without closing their sessions, so "a closed session has every timely outcome" had
+  checked nothing. A client that no fault or kill hit must now have every outcome. The first form of
+  that check took a killed client for a live one, because its fence is logged after the kill, and
+  failed `test_resumed_run_keeps_its_history` and seed 408. Their kept records meet the corrected check.
+- Seed 413 was killed between a partition's event and its confirmation. It passed with defect 4's
+  warning, as `docs/faults.md` says. The campaign requires every fault to be confirmed, so it counts
+  that as a failure. Every other check held.
+
+### Review of changed tests since f58adba
+
+| Change | As strict? |
+|---|---|
+| High-rate seeds with `max_abandoned_read_fraction = 1` | No: a run without a judged read could pass, and every eighth seed had lost its workload. The rate is now the option `--high-rate`, with the default limit |
+| `unreachable` is accepted for a replica | Yes for every earlier test, because only cluster outages enable it. It is not limited to the time of the outage |
+| `HistoryCluster` waits for its judges and freezes the garbage collector | Yes. A run does both, and no fault, limit or seed changed |
+| `require_root` replaces a mark | Yes as root with namespaces. It also skips where `unshare` is refused |
+| The assertion on `key_filter` is gone | The parameter is gone |
+| All others | They add cases or assertions, or follow a rename |

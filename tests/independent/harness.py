@@ -133,8 +133,9 @@ class RecordedRun(Run):
         nodes = [fault["node"] for fault in self.verdict["faults"]]
         if not (self.has_client_outage or any(node.startswith("client") for node in nodes)):
             for path in set(self.record_directory.iterdir()) - self.killed_paths:
-                with path.open() as file:
-                    self.record.closed_writers |= {json.loads(line)["writer"] for line in file}
+                events = map(json.loads, path.read_text().splitlines())
+                # The fence of a killed session has a file too, which is created after the kill.
+                self.record.closed_writers |= {e["writer"] for e in events if e["event"] != "fence"}
         result = run_command("export", self.directory)
         assert result.returncode == 0, result.stderr
         self.history = [json.loads(line) for line in result.stdout.splitlines()]
