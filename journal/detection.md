@@ -129,3 +129,7 @@ to 92%, but so did its variant `none` (83% to 92%), so the gain is not shown by 
 stayed at 84%, and not the 88 to 90% of the development seeds. `early_ack` fell from 95% to 90%; it was 93%
 in the same campaign with a batch delay. With about 110 to 150 injections per cell, one standard error is
 about 3 points.
+
+The same seeds ran again on commit 85e68c2, after the store stopped shedding load after an outage: again 300
+of 300 and no false finding, with 95% of all injections, `torn_write` 87%, `bit_rot` 94% and `early_ack` 95%.
+The manual has this run. Whether that fix or chance made the difference was not examined.

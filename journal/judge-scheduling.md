@@ -73,3 +73,27 @@ now fall 524,288 records behind. With 12 million Zipf writes, offered at 400,000
 rate rose from 317,000 to between 358,000 and 372,000 (with the judge's own faster kernels), and the lag
 p99.9 fell from 240 and 312 ms to 93 and 202 ms. The p99 stayed at 60 to 97 ms. Of the median of 26 ms,
 20 ms are the deliberate wait for a larger chunk.
+
+## On 250 machines
+
+In the repeated full-shape run, the judge lag p99 was 46 ms, against 4,380 ms before. After the history
+node was destroyed the lag reached 2.2 s for three seconds, and then stayed under 0.3 s with two shards on
+one judge.
+
+## Lag while a judge is paused
+
+With a history node paused or cut off for 3 s of an 8 s load, the lag p99 is 2.7 and 3.7 s, against a goal of
+1 s. That shard's records wait until a client gives up on the judge: 0.5 s until a ping, and 2 s for its
+reply. The load goes on meanwhile. `baseline` shows under 100 ms with the same timeouts. From the code: its
+shard stayed with the second judge, whose replay is not counted, and now the histogram comes from the first
+judge again, which counts its catching up. This was not traced in a run.
+
+Not built: a shorter timeout, for the reason above, and a standby judge per shard, which doubles the
+judges' CPU time and memory to report a finding 2.5 s earlier.
+
+## Memory
+
+A history node's private memory is 341, 456 and 493 MiB after 7, 22 and 72 million writes, so it is not flat
+from 7 million. Most of the rise ends with the third step. That fits the block cache growing to its limit of
+about a million blocks per shard, plus the merge buffers. It was not profiled, and nothing was tried: the
+node stays at half of the goal of 1 GiB.

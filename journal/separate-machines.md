@@ -67,3 +67,11 @@ outages within one window can still add up to more.
 A client stayed with the next judge after a failure, for good. Under repeated faults of history nodes,
 shards that met on one judge never parted again. It was found by reading the code, not in a run. A
 client now asks the shard's own judge every 5 s, and returns once that one has caught up.
+
+## The coordinator stalled for 3 s (250 machines)
+
+Both runs of commit bd014c7 had a gap of about 3 s in their samples, one heal window after the load began.
+The first guess was a kernel that was compiled late, but no process compiled or imported anything after its
+start. The first audit rounds connected to 400 scanners at once, at about 6.5 ms per TLS handshake. The
+coordinator now connects to them one by one when the load begins. In the next two runs, the largest sampled
+judge lag, which had shown the gap as 1.9 and 2.7 s, was 174 and 411 ms.
