@@ -130,3 +130,9 @@ had leaders, 0.3 s for forks and the audit, and 0.2 s for the reports. Shutdown 
 The profile also showed that the coordinator starts before the judges listen. Each refused connection moved
 a shard to the next judge for good, so one judge often followed all three shards. The coordinator now waits
 for them. On 4 cores that did not change the peak rate beyond the noise.
+
+## 400 servers on one machine, again
+
+The median journal wait was 441 ms, where the first release had once measured 16 ms. That release, run again
+minutes later on the same machine, gave 741 ms (p99 1,923 against 921). Both keep 27 to 28 cores busy, so the
+wait follows the host's speed on the day.
