@@ -41,7 +41,7 @@ CONNECTION_COUNT = 200
 GENERATOR_COUNT = 2
 # 20,000 block writes and 20,000 reads per second, with two records each.
 PACED_RECORDS_PER_SECOND = 80_000
-SETUP_SECONDS = 3.0
+SETUP_TIMEOUT_SECONDS = 60
 
 
 def measure_fdatasync(directory, seconds):
@@ -66,14 +66,15 @@ async def apply_load(generate_load, servers, seconds, client_count, generator_co
     """Return the figures, and each generator's result."""
     loop = asyncio.get_running_loop()
     processes = [psutil.Process(server.pid) for server in servers]
-    start_at = time.monotonic() + SETUP_SECONDS
+    context = multiprocessing.get_context("spawn")
     run = partial(journal_load.run_generator, generate_load)
-    with ProcessPoolExecutor(generator_count, multiprocessing.get_context("spawn")) as executor:
-        arguments = client_count // generator_count, start_at, seconds
+    with context.Manager() as manager, ProcessPoolExecutor(generator_count, context) as executor:
+        barrier = manager.Barrier(generator_count + 1, timeout=SETUP_TIMEOUT_SECONDS)
+        arguments = client_count // generator_count, barrier, seconds
         generators = [
             loop.run_in_executor(executor, run, seed, *arguments) for seed in range(generator_count)
         ]
-        await asyncio.sleep(start_at - time.monotonic())
+        await asyncio.to_thread(barrier.wait)
         server_cpu = -sum(sum(process.cpu_times()[:2]) for process in processes)
         if fault:
             await asyncio.sleep(seconds / 3)

@@ -62,7 +62,7 @@ def run_generator(generate_load, *arguments):
     return uvloop.run(generate_load(*arguments))
 
 
-async def saturate_journal(directory, seed, client_count, start_at, seconds):
+async def saturate_journal(directory, seed, client_count, barrier, seconds):
     """Each client keeps one request in flight."""
     spec, clients = await _connect_clients(directory, client_count)
 
@@ -70,10 +70,10 @@ async def saturate_journal(directory, seed, client_count, start_at, seconds):
         shard = (seed + client_index) % spec.layout.shard_count
         return shard, clients[client_index].append(shard, records)
 
-    return await _run_closed_loop(send_request, seed, client_count, start_at, seconds)
+    return await _run_closed_loop(send_request, seed, client_count, barrier, seconds)
 
 
-async def saturate_etcd(url, seed, client_count, start_at, seconds):
+async def saturate_etcd(url, seed, client_count, barrier, seconds):
     loop, address = asyncio.get_running_loop(), urlsplit(url)
     connections = [
         (await loop.create_connection(EtcdPutConnection, address.hostname, address.port))[1]
@@ -86,10 +86,10 @@ async def saturate_etcd(url, seed, client_count, start_at, seconds):
         key = b"log/%d/%03d/%09d" % (seed, client_index, counters[client_index])
         return 0, connections[client_index].put(key, records.tobytes())
 
-    return await _run_closed_loop(send_request, seed, client_count, start_at, seconds)
+    return await _run_closed_loop(send_request, seed, client_count, barrier, seconds)
 
 
-async def saturate_bare_servers(addresses, seed, client_count, start_at, seconds):
+async def saturate_bare_servers(addresses, seed, client_count, barrier, seconds):
     connect = partial(asyncio.get_running_loop().create_connection, BareClientConnection)
     connections = [
         (await connect(*addresses[(seed + index) % len(addresses)]))[1]
@@ -99,10 +99,10 @@ async def saturate_bare_servers(addresses, seed, client_count, start_at, seconds
     def send_request(client_index, records):
         return 0, connections[client_index].send_request(records.tobytes())
 
-    return await _run_closed_loop(send_request, seed, client_count, start_at, seconds)
+    return await _run_closed_loop(send_request, seed, client_count, barrier, seconds)
 
 
-async def pace_journal(directory, rate, seed, client_count, start_at, seconds):
+async def pace_journal(directory, rate, seed, client_count, barrier, seconds):
     """Append single records at `rate` per second, through random clients to random shards."""
     spec, clients = await _connect_clients(directory, client_count)
     pool, result = create_records(seed), LoadResult()
@@ -115,7 +115,7 @@ async def pace_journal(directory, rate, seed, client_count, start_at, seconds):
         result.waits.append(time.monotonic() - start_at - index / rate)
         result.receipts.append((shards[index], future.result(), index, 1))
 
-    started_cpu = await _wait_for_start(start_at)
+    start_at, started_cpu = await _wait_for_start(barrier)
     sent_count = 0
     while len(result.waits) < count:
         due_count = min(count, int((time.monotonic() - start_at) * rate))
@@ -138,13 +138,13 @@ async def _connect_clients(directory, client_count):
     return spec, clients
 
 
-async def _wait_for_start(start_at):
-    assert time.monotonic() < start_at, "the generator was not ready in time"
-    await asyncio.sleep(start_at - time.monotonic())
-    return time.process_time()
+async def _wait_for_start(barrier):
+    """Return the time and the CPU time at which all generators were ready."""
+    await asyncio.to_thread(barrier.wait)
+    return time.monotonic(), time.process_time()
 
 
-async def _run_closed_loop(send_request, seed, client_count, start_at, seconds):
+async def _run_closed_loop(send_request, seed, client_count, barrier, seconds):
     pool, result = create_records(seed), LoadResult()
     next_index = 0
 
@@ -156,7 +156,7 @@ async def _run_closed_loop(send_request, seed, client_count, start_at, seconds):
             result.receipts.append((shard, await future, index, REQUEST_RECORDS))
             result.waits.append(time.monotonic() - sent_at)
 
-    started_cpu = await _wait_for_start(start_at)
+    start_at, started_cpu = await _wait_for_start(barrier)
     await asyncio.gather(*map(run_client, range(client_count)))
     result.cpu_seconds = time.process_time() - started_cpu
     return result
