@@ -5,6 +5,8 @@ import functools
 
 import pytest
 
+from stamphunt.journal.protocol import GET_STATUS
+from stamphunt.transport.connection import REQUEST_COUNTS
 from tests.support.simulation.cluster import SETTINGS, SimulatedCluster
 from tests.support.simulation.loop import SimulatedLoop
 from tests.support.simulation.network import METADATA
@@ -213,3 +215,35 @@ async def test_memory_and_metadata_do_not_grow_with_the_log():
     for node in cluster.nodes.values():
         held_count = sum(tail.end - tail.start for tail in node.replica._tails)
         assert held_count < 10 * SETTINGS.chunk_records
+
+
+@pytest.mark.parametrize("node_count", [12, 24])
+@simulate
+async def test_heartbeats_per_node_do_not_grow_with_the_node_count(node_count):
+    cluster = await start_cluster(node_count=node_count)
+    epochs, previous_count = list_epochs(cluster), REQUEST_COUNTS[GET_STATUS.name]
+    await asyncio.sleep(2)
+    assert 40 < (REQUEST_COUNTS[GET_STATUS.name] - previous_count) / 2 / node_count < 62
+    assert list_epochs(cluster) == epochs
+
+
+@pytest.mark.parametrize("other_index", [3, 6, 9])
+@simulate
+async def test_a_broken_link_between_distant_nodes_causes_no_election(other_index):
+    cluster = await start_cluster(node_count=12)
+    epochs = list_epochs(cluster)
+    names = "journal-0", f"journal-{other_index}"
+    cluster.fabric.blocked_links |= {names, names[::-1]}
+    await asyncio.sleep(6)
+    assert list_epochs(cluster) == epochs
+
+
+@pytest.mark.parametrize("paused_indexes", [(0, 1, 2), (2, 1, 0), (1, 2, 3), (1, 2, 4)])
+@simulate
+async def test_successive_failovers_among_many_nodes_each_take_under_a_second(paused_indexes):
+    cluster = await start_cluster(node_count=16)
+    for index in paused_indexes:
+        cluster.get_process(index).is_paused = True
+        await asyncio.sleep(2)
+    await cluster.stop_load()
+    assert cluster.longest_wait < 1

@@ -31,6 +31,12 @@ def test_no_schedule_loses_or_changes_a_record(first_seed):
     assert sum(epoch > 1 for epoch in epochs) > SCHEDULES_PER_TEST / 2
 
 
+@pytest.mark.parametrize("first_seed", range(0, 100, 10))
+def test_no_schedule_loses_a_record_when_some_nodes_are_no_neighbors(first_seed):
+    for seed in range(first_seed, first_seed + 10):
+        assert run_schedule(seed, node_count=10).checker.confirmed_count > 50
+
+
 def test_a_seed_replays_exactly():
     for seed in range(5):
         first, second = run_schedule(seed), run_schedule(seed)

@@ -77,9 +77,13 @@ class JournalNode:
                 tasks.create_task(shard.run_watermarks(watermark_seconds))
             while True:
                 await asyncio.sleep(self._settings.tick_seconds)
-                self.peers.update_view()
+                self.peers.update_view(self._list_led_members())
                 for shard in self.shards:
                     shard.review_leadership()
+
+    def _list_led_members(self) -> list[int]:
+        leaders = filter(None, (shard.get_active_leader() for shard in self.shards))
+        return [member.node for leader in leaders for member in leader.segment.members]
 
     def _get_status(self) -> NodeStatus:
         if not self.replica.is_open:

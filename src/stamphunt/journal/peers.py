@@ -1,12 +1,16 @@
-"""Heartbeats between journal nodes. What they suggest affects progress, never safety."""
+"""Heartbeats between journal nodes. What they suggest affects progress, never safety.
+
+A node polls its neighbors, with which it shares segments, at the full rate. All other nodes share a
+fixed rate, so that the number of heartbeats grows linearly with the node count.
+"""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
 from typing import Any
 
-from stamphunt.journal.protocol import GET_STATUS, NodeStatus, get_node_name
-from stamphunt.journal.settings import MINIMUM_COPY_COUNT, Settings
+from stamphunt.journal.protocol import GET_STATUS, NodeStatus, get_node_name, list_nodes_from
+from stamphunt.journal.settings import COPY_COUNT, MINIMUM_COPY_COUNT, Settings
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.latency import AdaptiveTimeout
 from stamphunt.transport.connection import Connection
@@ -22,6 +26,7 @@ class _Peer:
     connection: Connection | None = None
     status: NodeStatus | None = None
     heard_at: float = 0.0
+    delay_seconds: float = 0.0  # added to the current heartbeat interval
     healthy_since: float | None = None
     silent_seconds: float = 0.0
 
@@ -46,6 +51,11 @@ class Peers:
         self.clock = 0.0
         self.statuses: dict[int, NodeStatus] = {}  # of the reachable nodes
         self.healthy_nodes: list[int] = []  # reachable and writable
+        self._neighbors = set(range(self.node_count))
+        # Added to the heartbeat interval of a node that is no neighbor.
+        self.distant_delay_seconds = settings.heartbeat_seconds * max(
+            (self.node_count - 2 * COPY_COUNT) / 2, 0
+        )
 
     def serve(
         self, method: Method[Request, Response], handler: Callable[[Request], Awaitable[Response]]
@@ -95,7 +105,12 @@ class Peers:
         since = self._peers[node].healthy_since
         return since is not None and self.clock - since >= self._settings.stability_seconds
 
-    def update_view(self) -> None:
+    def is_neighbor(self, node: int) -> bool:
+        """Return whether the status of `node` is refreshed at the full rate."""
+        return not self._peers[node].delay_seconds
+
+    def update_view(self, members: Iterable[int] = ()) -> None:
+        """`members` are those of the segments that this node leads."""
         now = asyncio.get_running_loop().time()
         elapsed, self._updated_at = now - self._updated_at, now
         step = min(elapsed, 2 * self._settings.tick_seconds)
@@ -105,7 +120,8 @@ class Peers:
         self.statuses = {self.own_index: self._get_own_status()}
         for node, peer in enumerate(self._peers):
             is_connected = peer.connection is not None and not peer.connection.is_closed
-            if peer.status and is_connected and self.clock - peer.heard_at < peer.timeout.seconds:
+            is_recent = self.clock - peer.heard_at < peer.timeout.seconds + peer.delay_seconds
+            if peer.status and is_connected and is_recent:
                 self.statuses[node] = peer.status
         self.healthy_nodes = [node for node, status in self.statuses.items() if status.is_writable]
         has_company = len(self.statuses) >= max(self.node_count / 2, MINIMUM_COPY_COUNT)
@@ -116,6 +132,8 @@ class Peers:
                 peer.healthy_since = None
             elif peer.healthy_since is None:
                 peer.healthy_since = self.clock
+        ring = list_nodes_from(self.own_index, self.node_count)[1:]
+        self._neighbors = {*members, *self._take_nearest(ring), *self._take_nearest(ring[::-1])}
 
     async def run_heartbeats(self, node: int) -> None:
         peer = self._peers[node]
@@ -123,21 +141,32 @@ class Peers:
             try:
                 timeout = _RECONNECT_SECONDS + 2 * peer.timeout.seconds
                 peer.connection = await self._network.connect(get_node_name(node), timeout)
-                await self._poll_status(peer, peer.connection)
+                await self._poll_status(node, peer.connection)
             except RpcError:
                 peer.status = None
                 if peer.connection:
                     peer.connection.close()
-            await asyncio.sleep(self._settings.heartbeat_seconds)
+            await self._wait_for_next_heartbeat(node)
 
-    async def _poll_status(self, peer: _Peer, connection: Connection) -> None:
+    def _take_nearest(self, nodes: list[int]) -> list[int]:
+        """Return the shortest prefix with enough stable nodes to complete a segment."""
+        indexes = [index for index, node in enumerate(nodes) if self.is_stable(node)]
+        return nodes if len(indexes) < COPY_COUNT - 1 else nodes[: indexes[COPY_COUNT - 2] + 1]
+
+    async def _wait_for_next_heartbeat(self, node: int) -> None:
+        peer = self._peers[node]
+        peer.delay_seconds = 0.0 if node in self._neighbors else self.distant_delay_seconds
+        await asyncio.sleep(self._settings.heartbeat_seconds + peer.delay_seconds)
+
+    async def _poll_status(self, node: int, connection: Connection) -> None:
+        peer = self._peers[node]
         while True:
             sent_at = self.clock
             timeout = _RECONNECT_SECONDS + 8 * peer.timeout.seconds
             peer.status = await connection.call(GET_STATUS, None, timeout)
             peer.heard_at = self.clock
             peer.timeout.add_sample(self.clock - sent_at)
-            await asyncio.sleep(self._settings.heartbeat_seconds)
+            await self._wait_for_next_heartbeat(node)
 
     async def _wait_while_reachable(self, node: int, reply: asyncio.Future[Response]) -> Response:
         try:

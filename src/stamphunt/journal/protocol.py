@@ -53,7 +53,7 @@ class NodeStatus(Message, frozen=True):
     is_writable: bool
     epochs: list[int]  # the highest known, by shard
     led_shards: list[int]
-    supported_shards: list[int]  # whose leader this node hears directly
+    supported_shards: list[int]  # whose leader this node hears as a neighbor
 
 
 class ReplicateRequest(Message, frozen=True):

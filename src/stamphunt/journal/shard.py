@@ -53,7 +53,7 @@ class Shard:
         self.index = index
         self.catalog = Catalog(metadata, index)
         self.epoch = 0  # the highest that this node has heard of
-        self.is_supported = False  # a usable leader is heard directly
+        self.is_supported = False  # a usable leader is heard as a neighbor
 
     def get_active_leader(self) -> Leader | None:
         return self._leader if self._leader and not self._leader.is_stopped else None
@@ -109,15 +109,18 @@ class Shard:
         statuses = self._peers.statuses.values()
         self._learn_epoch(max(status.epochs[self.index] for status in statuses))
         leader_node = self._find_leader_node()
-        self.is_supported = leader_node is not None and leader_node in self._list_candidates()
+        candidates = self._list_candidates()
+        has_leader = leader_node in candidates
+        self.is_supported = leader_node in set(filter(self._peers.is_neighbor, candidates))
+        is_successor = self._peers.own_index in candidates[:COPY_COUNT]
         # A peer's support keeps a node that has lost only its own link to the leader from
-        # deposing it again and again.
+        # deposing it again and again. A successor must not wait for the stale status of others.
         is_supported_by_peer = any(
             self.index in status.supported_shards and status.epochs[self.index] == self.epoch
             for node, status in self._peers.statuses.items()
-            if node != self._peers.own_index
+            if node != self._peers.own_index and (self._peers.is_neighbor(node) or not is_successor)
         )
-        if self.is_supported or is_supported_by_peer:
+        if has_leader or is_supported_by_peer:
             self._leaderless_since = self._peers.clock + self._settings.tick_seconds / 2
         if self._should_open_segment():
             self._change_needed.set()
@@ -193,7 +196,10 @@ class Shard:
             self._leaderless_since = peers.clock + self._settings.tick_seconds
             return False  # the other nodes may be starting too
         rank = candidates.index(peers.own_index)
-        if peers.clock >= self._leaderless_since + rank * self._settings.election_step_seconds:
+        delay = rank * self._settings.election_step_seconds
+        if rank >= COPY_COUNT:
+            delay += peers.distant_delay_seconds
+        if peers.clock >= self._leaderless_since + delay:
             return True
         leader_node = self._find_leader_node()
         return (

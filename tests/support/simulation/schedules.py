@@ -9,17 +9,19 @@ from tests.support.simulation.network import METADATA
 FAULT_SECONDS = 4.0
 
 
-def run_schedule(seed):
+def run_schedule(seed, node_count=None):
     """Run and check one schedule, and return its cluster."""
     try:
-        return SimulatedLoop().run_until_complete(_run_schedule(seed))
+        return SimulatedLoop().run_until_complete(_run_schedule(seed, node_count))
     except BaseException as error:
-        error.add_note(f"replay with tests.support.simulation.schedules.run_schedule({seed})")
+        error.add_note(
+            f"replay with tests.support.simulation.schedules.run_schedule{seed, node_count}"
+        )
         raise
 
 
-async def _run_schedule(seed):
-    cluster = SimulatedCluster(seed, node_count=[3, 3, 3, 4, 5][seed % 5])
+async def _run_schedule(seed, node_count):
+    cluster = SimulatedCluster(seed, node_count or [3, 3, 3, 4, 5][seed % 5])
     cluster.start_load()
     await asyncio.sleep(cluster.random.uniform(0, 0.6))
     await FaultSchedule(cluster).run()
