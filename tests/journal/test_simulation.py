@@ -77,6 +77,11 @@ def test_simulation_fails_without_the_chunk_fsync(monkeypatch):
     assert_some_schedule_fails()
 
 
+def test_simulation_fails_without_the_fsync_of_blocks_from_the_leader(monkeypatch):
+    remove_sync(monkeypatch, ChunkStore, "write_blocks")
+    assert_some_schedule_fails()
+
+
 def test_simulation_fails_if_one_restarted_member_counts_as_proof(monkeypatch):
     def trust_shortest_copy(responses, *_):
         lengths = [response.length for response in responses if response.is_intact]

@@ -12,9 +12,10 @@ import msgspec
 import numpy as np
 from xxhash import xxh3_64_hexdigest
 
-from stamphunt.journal.chunks import BLOCK_RECORDS, ChunkReader, DamagedChunkError, encode_chunk
+from stamphunt.journal.chunks import ChunkReader, DamagedChunkError, encode_chunk
 from stamphunt.journal.client import DEFAULT_MAX_RECORDS, JournalClient
 from stamphunt.journal.errors import HistoryLostError
+from stamphunt.journal.protocol import BLOCK_RECORDS
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.records import RECORD_DTYPE

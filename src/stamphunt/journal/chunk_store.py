@@ -6,7 +6,7 @@ from collections.abc import Callable
 from contextlib import closing
 from typing import NamedTuple, TypeVar
 
-from stamphunt.journal.chunks import ChunkReader, DamagedChunkError, encode_chunk
+from stamphunt.journal.chunks import ChunkReader, DamagedChunkError, assemble_chunk, encode_chunk
 from stamphunt.journal.protocol import SegmentId
 from stamphunt.journal.volume import Volume
 from stamphunt.model.records import RECORD_SIZE
@@ -80,6 +80,17 @@ class ChunkStore:
             data = old_data
         boundary = max(boundary, info.boundary if info else 0)
         self._replace_file(name, encode_chunk(f"{self._run_id}/{name}", data, boundary))
+
+    def write_blocks(
+        self, segment: SegmentId, offset: int, blocks: list[bytes], boundary: int
+    ) -> None:
+        """Like `merge_records`, for the compressed blocks of the full chunk at `offset`."""
+        index = offset // self._chunk_records
+        name = _get_file_name(segment, index)
+        if info := self.inspect_chunk(segment, index, verify=False):
+            boundary = max(boundary, info.boundary)
+        label = f"{self._run_id}/{name}"
+        self._replace_file(name, assemble_chunk(label, blocks, self._chunk_records, boundary))
 
     def list_segments(self) -> list[SegmentId]:
         fields = (name.partition("-") for name in self._volume.list_directory(DIRECTORY))

@@ -17,9 +17,8 @@ import zstandard
 from xxhash import xxh3_64_intdigest
 
 from stamphunt.journal.planes import join_planes, split_planes
+from stamphunt.journal.protocol import BLOCK_RECORDS
 from stamphunt.model.records import RECORD_SIZE
-
-BLOCK_RECORDS = 4096
 
 _BLOCK_BYTES = BLOCK_RECORDS * RECORD_SIZE
 _MAGIC = b"SHCHUNK1"
@@ -35,15 +34,23 @@ class DamagedChunkError(Exception):
 
 def encode_chunk(label: str, data: bytes, boundary: int = 0) -> bytes:
     """`boundary` is stored for the caller: the offset of the last known end of an append."""
+    return assemble_chunk(label, compress_records(data), len(data) // RECORD_SIZE, boundary)
+
+
+def assemble_chunk(label: str, blocks: list[bytes], record_count: int, boundary: int) -> bytes:
+    entries = [_ENTRY.pack(len(block), xxh3_64_intdigest(block)) for block in blocks]
+    index = b"".join([_FIELDS.pack(record_count, boundary), *entries])
+    prefix = _PREFIX.pack(_MAGIC, xxh3_64_intdigest(label.encode() + index))
+    return b"".join([prefix, index, *blocks])
+
+
+def compress_records(data: bytes) -> list[bytes]:
+    """Return the blocks of a chunk that holds `data`."""
     full_size = len(data) - len(data) % _BLOCK_BYTES
     planes = split_planes(memoryview(data)[:full_size], BLOCK_RECORDS)
     if rest := memoryview(data)[full_size:]:
         planes += split_planes(rest, len(rest) // RECORD_SIZE)
-    blocks = _compress_blocks(planes)
-    entries = [_ENTRY.pack(len(block), xxh3_64_intdigest(block)) for block in blocks]
-    index = b"".join([_FIELDS.pack(len(data) // RECORD_SIZE, boundary), *entries])
-    prefix = _PREFIX.pack(_MAGIC, xxh3_64_intdigest(label.encode() + index))
-    return b"".join([prefix, index, *blocks])
+    return _compress_blocks(planes)
 
 
 def _compress_blocks(blocks: list[memoryview]) -> list[bytes]:

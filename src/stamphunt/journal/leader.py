@@ -8,9 +8,11 @@ from collections import deque
 from msgspec import Struct
 
 from stamphunt.journal.catalog import Segment
+from stamphunt.journal.chunks import compress_records
 from stamphunt.journal.peers import Peers
 from stamphunt.journal.protocol import REPLICATE, ReplicateRequest
 from stamphunt.journal.replica import Replica
+from stamphunt.journal.settings import Settings
 from stamphunt.model.records import RECORD_SIZE
 from stamphunt.transport.method import Receiver, RemoteError
 
@@ -43,7 +45,9 @@ class _Batch(Struct):
 class Leader:
     """Once stopped, it stays stopped: the records that it accepted form a prefix per client."""
 
-    def __init__(self, segment: Segment, replica: Replica, peers: Peers) -> None:
+    def __init__(
+        self, segment: Segment, replica: Replica, peers: Peers, settings: Settings
+    ) -> None:
         self._loop = asyncio.get_running_loop()
         self._replica = replica
         self._followers = [
@@ -54,6 +58,8 @@ class Leader:
         self._batches: deque[_Batch] = deque()
         self._is_send_scheduled = False
         self._next_offset = 0
+        self._block_records = settings.block_records
+        self._block_parts: list[bytes] = []  # the records after the last complete block
         self._commit_times: list[tuple[int, float]] = []  # by first position
         self.segment = segment
         self.committed_position = segment.start
@@ -106,15 +112,35 @@ class Leader:
         self._batches.append(batch)
         data = b"".join([data for data, _ in batch.appends])
         offsets = self._next_offset, self.committed_position - self.segment.start
+        blocks = self._compress_blocks(data)
         self._next_offset += len(data) // RECORD_SIZE
         for connection, incarnation in self._followers:
-            request = ReplicateRequest(self.segment.id, incarnation, *offsets, data)
+            request = ReplicateRequest(self.segment.id, incarnation, *offsets, data, blocks)
             connection.send_request(REPLICATE, request, batch)
-        request = ReplicateRequest(self.segment.id, self._replica.incarnation, *offsets, data)
+        incarnation = self._replica.incarnation
+        request = ReplicateRequest(self.segment.id, incarnation, *offsets, data, blocks)
         try:
             self._replica.replicate(request, batch)
         except RemoteError as error:
             self.stop(error)
+
+    def _compress_blocks(self, data: bytes) -> dict[int, bytes]:
+        """Compress the blocks that `data` completes, once for all members.
+
+        The blocks of an oversized append are left to the members' threads.
+        """
+        self._block_parts.append(data)
+        step, offset = self._block_records, self._next_offset
+        if offset % step + len(data) // RECORD_SIZE < step:
+            return {}
+        records, size = b"".join(self._block_parts), step * RECORD_SIZE
+        full_size = len(records) - len(records) % size
+        self._block_parts = [records[full_size:]]
+        blocks = {}
+        for start in range(0, full_size if len(data) <= _BATCH_BYTES else 0, size):
+            block_offset = offset - offset % step + start // RECORD_SIZE
+            (blocks[block_offset],) = compress_records(records[start : start + size])
+        return blocks
 
     def _commit_batch(self, batch: _Batch) -> None:
         position, now, times = self.committed_position, self._loop.time(), self._commit_times

@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from stamphunt.transport.method import Method
 
+BLOCK_RECORDS = 4096  # the unit of compression
 LOCATE_WAIT_SECONDS = 1.0
 
 SegmentId = tuple[int, int]  # shard, epoch
@@ -62,6 +63,7 @@ class ReplicateRequest(Message, frozen=True):
     offset: int
     committed_offset: int
     data: bytes  # whole appends
+    blocks: dict[int, bytes]  # by offset: blocks that `data` completes, already compressed
 
 
 class FenceRequest(Message, frozen=True):

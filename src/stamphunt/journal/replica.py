@@ -88,7 +88,8 @@ class Replica:
             self._tails.append(tail)
         if request.offset != tail.end:
             raise RemoteError(f"offset={request.offset} is not the next offset, {tail.end}")
-        tail.data += request.data
+        tail.add_records(request.data)
+        tail.blocks.update(request.blocks)
         tail.committed = request.committed_offset
         tail.waiters.append((tail.end, receiver))
         self._unwritten[tail] = None
@@ -222,11 +223,8 @@ class Replica:
         while tail.flushed < limit:
             chunk_end = (tail.start // chunk_records + 1) * chunk_records
             end = min(tail.durable, chunk_end)
-            data = tail.get_records(tail.start, end)
             try:
-                await self._merge_records(
-                    StoreRequest(tail.segment, tail.start, tail.boundary, data)
-                )
+                await self._write_chunk(tail, end)
             except OSError as error:
                 if not self._is_flush_failing:
                     logger.warning("cannot write a chunk of segment %s: %s", tail.segment, error)
@@ -235,6 +233,18 @@ class Replica:
             if end == chunk_end:
                 tail.discard_before(end)
         return True
+
+    async def _write_chunk(self, tail: Tail, end: int) -> None:
+        """Write the records from the start of `tail` to `end`, which lie within one chunk."""
+        segment, start, boundary = tail.segment, tail.start, tail.boundary
+        offsets = range(start, end, self._settings.block_records)
+        if end - start == self._settings.chunk_records and tail.blocks.keys() >= set(offsets):
+            blocks = [tail.blocks[offset] for offset in offsets]
+            async with self._chunk_locks[segment[0]]:
+                await self._volume.run(self.chunks.write_blocks, segment, start, blocks, boundary)
+        else:
+            data = tail.get_records(start, end)
+            await self._merge_records(StoreRequest(segment, start, boundary, data))
 
     async def _merge_records(self, request: StoreRequest) -> None:
         async with self._chunk_locks[request.segment[0]]:
@@ -245,7 +255,7 @@ class Replica:
         for tail in [tail for tail in self._tails if tail.is_closed]:
             if tail.flushed == tail.written:
                 self._tails.remove(tail)
-                tail.data.clear()
+                tail.discard_before(tail.end)
         for extent, ends in list(self._pins.items()):
             is_flushed = all(tail.flushed >= end for tail, end in ends.items())
             if is_flushed and extent != self._current_extent:

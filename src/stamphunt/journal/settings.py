@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+from stamphunt.journal.protocol import BLOCK_RECORDS
+
 COPY_COUNT = 3
 MINIMUM_COPY_COUNT = 2
 
@@ -29,3 +31,7 @@ class Settings:
     loss_seconds: float = 300.0
     repair_seconds: float = 5.0
     scrub_pause_seconds: float = 0.25  # between two chunks
+
+    @property
+    def block_records(self) -> int:
+        return min(BLOCK_RECORDS, self.chunk_records)

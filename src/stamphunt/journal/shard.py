@@ -5,7 +5,6 @@ import logging
 from contextlib import suppress
 
 from stamphunt.journal.catalog import Catalog, Head, Member, Segment
-from stamphunt.journal.chunks import BLOCK_RECORDS
 from stamphunt.journal.fetcher import Fetcher
 from stamphunt.journal.leader import Leader
 from stamphunt.journal.peers import Peers
@@ -99,7 +98,7 @@ class Shard:
         if data is None:
             raise RemoteError(f"no reachable node has {position=} of shard {self.index}")
         if not data:
-            step = min(BLOCK_RECORDS, self._settings.chunk_records)
+            step = self._settings.block_records
             resume_position = min(position + step - offset % step, end)
             return ReadResponse(b"", committed, resume_position=resume_position)
         return ReadResponse(data, committed, leader.get_age_seconds(position))
@@ -252,6 +251,6 @@ class Shard:
         self._learn_epoch(segment.epoch)
         if is_elected and self.epoch == segment.epoch:
             logger.info("leading %s", segment)
-            self._leader = Leader(segment, self._replica, self._peers)
+            self._leader = Leader(segment, self._replica, self._peers, self._settings)
             self._leader_started.set()
             self._leader_started.clear()

@@ -1,5 +1,6 @@
 """The records of a segment that a node holds in memory until they are in chunk files."""
 
+from bisect import bisect_left, bisect_right
 from collections import defaultdict, deque
 from dataclasses import dataclass, field
 
@@ -14,23 +15,36 @@ class Tail:
     """Integers are offsets. Invariant: start <= flushed <= durable <= written <= end."""
 
     segment: SegmentId
-    start: int = 0  # of `data`
+    start: int = 0  # the first record that is held
     flushed: int = 0  # in chunk files
     durable: int = 0  # in the write-ahead log
     written: int = 0  # handed to the write-ahead log
+    end: int = 0
     boundary: int = 0  # the last durable end of an append
     committed: int = 0  # as last heard from the leader
     is_closed: bool = False  # no more records are accepted or acknowledged
-    data: bytearray = field(default_factory=bytearray)
+    blocks: dict[int, bytes] = field(default_factory=dict)  # compressed by the leader, by offset
     waiters: deque[tuple[int, Receiver[None]]] = field(default_factory=deque)  # by end
+    # The records stay in the buffers in which they arrived; a growing buffer costs page faults.
+    _parts: list[bytes | memoryview] = field(default_factory=list)
+    _part_ends: list[int] = field(default_factory=list)
 
-    @property
-    def end(self) -> int:
-        return self.start + len(self.data) // RECORD_SIZE
+    def add_records(self, data: bytes | memoryview) -> None:
+        self.end += len(data) // RECORD_SIZE
+        self._parts.append(data)
+        self._part_ends.append(self.end)
 
     def get_records(self, start: int, end: int) -> bytes:
-        first, last = (start - self.start) * RECORD_SIZE, (end - self.start) * RECORD_SIZE
-        return bytes(memoryview(self.data)[first:last])
+        if start >= end:
+            return b""
+        ends = self._part_ends
+        first, last = bisect_right(ends, start), bisect_left(ends, end)
+        parts = self._parts[first : last + 1]
+        if skipped_size := len(parts[0]) - (ends[first] - start) * RECORD_SIZE:
+            parts[0] = memoryview(parts[0])[skipped_size:]
+        if excess_size := (ends[last] - end) * RECORD_SIZE:
+            parts[-1] = memoryview(parts[-1])[:-excess_size]
+        return b"".join(parts)
 
     def take_frame(self, max_records: int) -> Frame:
         offset = self.written
@@ -45,9 +59,10 @@ class Tail:
             self.waiters.popleft()[1].set_result(None)
 
     def discard_before(self, offset: int) -> None:
-        if offset > self.start:
-            del self.data[: (offset - self.start) * RECORD_SIZE]
-            self.start = offset
+        self.start = max(self.start, offset)
+        count = bisect_right(self._part_ends, offset)
+        del self._parts[:count], self._part_ends[:count]
+        self.blocks = {start: block for start, block in self.blocks.items() if start >= offset}
 
 
 def rebuild_tails(frames_by_extent: list[list[Frame]]) -> list[dict[Tail, int]]:
@@ -63,7 +78,7 @@ def rebuild_tails(frames_by_extent: list[list[Frame]]) -> list[dict[Tail, int]]:
         tail = None
         for offset, extent, frame in entries:
             if tail is None or offset != tail.durable:
-                tail = Tail(segment, offset, offset, boundary=boundary, is_closed=True)
-            tail.data += frame.data
+                tail = Tail(segment, offset, offset, end=offset, boundary=boundary, is_closed=True)
+            tail.add_records(frame.data)
             tail.durable = tail.written = pins[extent][tail] = tail.end
     return pins

@@ -32,7 +32,7 @@ class Frame(NamedTuple):
     segment: SegmentId
     offset: int
     boundary: int  # the last end of an append at or before the end of this frame
-    data: bytes | bytearray | memoryview
+    data: bytes | memoryview
 
 
 class WriteAheadLog:
