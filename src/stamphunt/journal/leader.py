@@ -13,12 +13,13 @@ from stamphunt.journal.peers import Peers
 from stamphunt.journal.protocol import REPLICATE, ReplicateRequest
 from stamphunt.journal.replica import Replica
 from stamphunt.journal.settings import Settings
+from stamphunt.journal.variants import BLOCKS, FLIGHT
 from stamphunt.model.records import RECORD_SIZE
 from stamphunt.transport.method import Receiver, RemoteError
 
 logger = logging.getLogger(__name__)
 
-_MAX_BATCHES_IN_FLIGHT = 2
+_MAX_BATCHES_IN_FLIGHT = 2 if FLIGHT == "balanced" else int(FLIGHT)
 _BATCH_BYTES = 2 << 20
 _COMMIT_TIME_RESOLUTION_SECONDS = 0.005
 _MAX_COMMIT_TIMES = 1 << 14
@@ -102,6 +103,12 @@ class Leader:
         self._is_send_scheduled = False
         queue = self._queue
         while queue and len(self._batches) < _MAX_BATCHES_IN_FLIGHT:
+            if (
+                FLIGHT == "balanced"
+                and self._batches
+                and len(queue) < len(self._batches[0].appends)
+            ):
+                return
             appends = [queue.popleft()]
             size = len(appends[0][0])
             while queue and (size := size + len(queue[0][0])) <= _BATCH_BYTES:
@@ -129,6 +136,8 @@ class Leader:
 
         The blocks of an oversized append are left to the members' threads.
         """
+        if not BLOCKS:
+            return {}
         self._block_parts.append(data)
         step, offset = self._block_records, self._next_offset
         if offset % step + len(data) // RECORD_SIZE < step:

@@ -18,6 +18,7 @@ from stamphunt.journal.protocol import (
 )
 from stamphunt.journal.settings import Settings
 from stamphunt.journal.tail import Tail, rebuild_tails
+from stamphunt.journal.variants import COMMIT, Committer
 from stamphunt.journal.volume import Volume
 from stamphunt.journal.wal import FRAME_OVERHEAD_BYTES, WriteAheadLog
 from stamphunt.model.layout import Layout
@@ -141,6 +142,7 @@ class Replica:
     async def run_commits(self) -> None:
         """Commit all waiting records with one write and one fdatasync. An I/O error is fatal."""
         loop = asyncio.get_running_loop()
+        self._committer = Committer(self._log._file)
         extent, used_bytes = 0, self._settings.extent_bytes
         while True:
             self._busy_since = None
@@ -208,13 +210,20 @@ class Replica:
             if tail.written < tail.end:
                 self._unwritten[tail] = None
         encoded_frames = self._log.encode_frames(list(frames.values()))
-        await self._volume.run_commit(self._log.commit_frames, extent, used_bytes, encoded_frames)
+        size = len(encoded_frames)
+        if COMMIT == "loop":
+            await self._volume.run_commit(
+                self._log.commit_frames, extent, used_bytes, encoded_frames
+            )
+        else:
+            offset = 4096 + extent * self._settings.extent_bytes + used_bytes
+            size = await self._committer.commit(offset, encoded_frames)
         self.commit_count += 1
         for tail, frame in frames.items():
             tail.acknowledge_frame(frame)
             if tail.is_closed or tail.durable - tail.start >= self._settings.chunk_records:
                 self._flush_needed.set()
-        return len(encoded_frames)
+        return size
 
     async def _flush_tail(self, tail: Tail, include_partial_chunk: bool) -> bool:
         """Return False if the disk refused a write."""
