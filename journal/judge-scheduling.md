@@ -84,9 +84,11 @@ one judge.
 
 With a history node paused or cut off for 3 s of an 8 s load, the lag p99 is 2.7 and 3.7 s, against a goal of
 1 s. That shard's records wait until a client gives up on the judge: 0.5 s until a ping, and 2 s for its
-reply. The load goes on meanwhile. `baseline` shows under 100 ms with the same timeouts. From the code: its
-shard stayed with the second judge, whose replay is not counted, and now the histogram comes from the first
-judge again, which counts its catching up. This was not traced in a run.
+reply. The load goes on meanwhile. `baseline` shows under 100 ms with the same timeouts. In one traced run,
+the sampled lag rose by a second per second to 2.6 s, the ping timed out 2.55 s after the pause began, and the
+lag was 35 ms again two samples later. That run's p99 was 71 ms all the same. A replay is not counted, so the
+p99 shows the delay only if the shard has returned to its own judge by the end of the run. In `baseline` it
+never returned.
 
 Not built: a shorter timeout, for the reason above, and a standby judge per shard, which doubles the
 judges' CPU time and memory to report a finding 2.5 s earlier.
@@ -94,6 +96,7 @@ judges' CPU time and memory to report a finding 2.5 s earlier.
 ## Memory
 
 A history node's private memory is 341, 456 and 493 MiB after 7, 22 and 72 million writes, so it is not flat
-from 7 million. Most of the rise ends with the third step. That fits the block cache growing to its limit of
-about a million blocks per shard, plus the merge buffers. It was not profiled, and nothing was tried: the
-node stays at half of the goal of 1 GiB.
+from 7 million. Most of the rise ends with the third step. In a run to 36 million writes, a journal process
+stayed between 65 and 87 MiB while the node went from 392 to 469, so the rise is in the judge. That fits its
+block cache and merge buffers reaching their limits; it was not broken down further. Allocating them at the
+start would make the figure flat only by making it higher, and the node stays at half of the goal of 1 GiB.
