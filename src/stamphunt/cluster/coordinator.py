@@ -130,7 +130,7 @@ class Coordinator:
         self._monitor.is_starting = False
 
     async def _wait_for_judges_to_listen(self) -> None:
-        """A refused connection would move a shard to another judge for the rest of the run."""
+        """A refused connection would move a shard to another judge for the first seconds."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_JUDGE_STARTUP_SECONDS):
                 for index in range(self._spec.get_node_count("checker")):
