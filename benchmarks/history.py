@@ -19,9 +19,9 @@ import numpy as np
 import psutil
 import uvloop
 
-from stamphunt.history import protocol
-from stamphunt.history.saved import save_history
+from stamphunt.archive.saved import save_history
 from stamphunt.journal.settings import Settings
+from stamphunt.judge import protocol
 from stamphunt.model.content import PREFILL_STAMP, make_stamp
 from stamphunt.model.histogram import get_percentile_ms
 from stamphunt.model.layout import FILE_SHIFT, split_address

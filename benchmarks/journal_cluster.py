@@ -26,12 +26,12 @@ import uvloop
 
 from stamphunt.cluster.cluster_file import COORDINATOR_MACHINE, load_cluster
 from stamphunt.cluster.machine import MachineRun, open_etcd
-from stamphunt.history import protocol, warmup
-from stamphunt.history.client import HistoryClient
-from stamphunt.history.service import JudgeService
 from stamphunt.journal.catalog import Catalog
 from stamphunt.journal.client import JournalClient
 from stamphunt.journal.node import run_journal
+from stamphunt.judge import protocol, warmup
+from stamphunt.judge.client import HistoryClient
+from stamphunt.judge.service import JudgeService
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.model.content import make_stamp
 from stamphunt.model.histogram import create_histogram, get_bucket, get_percentile_ms

@@ -12,8 +12,8 @@ import numpy as np
 import psutil
 
 from benchmarks.support import judge_load as load
-from stamphunt.history.judge import Judge
-from stamphunt.history.warmup import load_kernels
+from stamphunt.judge.judge import Judge
+from stamphunt.judge.warmup import load_kernels
 from stamphunt.model.records import RecordKind
 
 CHUNK_RECORDS = 1 << 15

@@ -36,9 +36,9 @@ from stamphunt.audit.auditor import Auditor
 from stamphunt.audit.investigator import Investigator
 from stamphunt.audit.scope import Extents
 from stamphunt.audit.warmup import load_kernels
-from stamphunt.history.collector import FindingCollector
-from stamphunt.history.protocol import EXPORT_CHECKPOINT
+from stamphunt.findings.collector import FindingCollector
 from stamphunt.journal.settings import Settings
+from stamphunt.judge.protocol import EXPORT_CHECKPOINT
 from stamphunt.model.histogram import get_percentile_ms
 from stamphunt.model.records import RecordKind, make_control_record
 from stamphunt.model.scenario import MIB, AuditSettings, Contract, Scenario, WorkloadSettings

@@ -18,7 +18,7 @@ import numpy as np
 import psutil
 import uvloop
 
-from stamphunt.history.judge import Judge
+from stamphunt.judge.judge import Judge
 from stamphunt.model.content import FIRST_CLIENT_WRITER
 from stamphunt.model.run import COORDINATOR
 from stamphunt.model.scenario import Scenario, TargetSettings, WorkloadSettings

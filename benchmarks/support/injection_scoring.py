@@ -11,8 +11,8 @@ import numpy as np
 
 from benchmarks.support.read_oracle import replay_history
 from benchmarks.support.scenarios import read_json_lines
+from stamphunt.archive.saved_shard import open_saved_run
 from stamphunt.filestore.topology import Topology, get_server_name
-from stamphunt.history.saved_shard import open_saved_run
 from stamphunt.model.layout import make_address, split_address
 from stamphunt.model.records import RecordKind
 from stamphunt.model.run import RunSpec

@@ -9,7 +9,7 @@ from stamphunt.audit import partition
 from stamphunt.audit.expected import _ExpectedTreeService
 from stamphunt.audit.partition import AddressPartition
 from stamphunt.audit.scope import ADDRESS_LIMIT, Extents, Scope, Units
-from stamphunt.history.judge import Judge
+from stamphunt.judge.judge import Judge
 from stamphunt.model.layout import Layout
 from tests.support.history_cluster import WINDOW_WRITES, draw_addresses, generate_load
 

@@ -8,7 +8,7 @@ import pytest
 from msgspec import structs
 
 from stamphunt.audit import expected, readback, sweep
-from stamphunt.history.judge import Judge
+from stamphunt.judge.judge import Judge
 from stamphunt.model.layout import make_address
 from stamphunt.model.records import RecordKind
 from tests.support.audit import start_cluster

@@ -11,7 +11,7 @@ from stamphunt.cluster.decision import (
     describe_unconfirmed_faults,
     describe_weak_settings,
 )
-from stamphunt.history.ledger import BriefFindings, FindingLedger
+from stamphunt.findings.ledger import BriefFindings, FindingLedger
 from stamphunt.model.content import PREFILL_STAMP, make_stamp
 from stamphunt.model.findings import WRITE_KINDS, FindingKind
 from stamphunt.model.records import RecordKind

@@ -17,12 +17,12 @@ from stamphunt.audit.investigator import Investigator
 from stamphunt.audit.readback import serve_readback
 from stamphunt.audit.scanner import serve_scanner
 from stamphunt.audit.warmup import load_kernels
-from stamphunt.history import warmup
-from stamphunt.history.client import HistoryClient
-from stamphunt.history.collector import FindingCollector
-from stamphunt.history.service import JudgeService
+from stamphunt.findings.collector import FindingCollector
 from stamphunt.journal.client import JournalClient
 from stamphunt.journal.node import run_journal
+from stamphunt.judge import warmup
+from stamphunt.judge.client import HistoryClient
+from stamphunt.judge.service import JudgeService
 from stamphunt.model.content import FIRST_CLIENT_WRITER, PREFILL_STAMP, make_stamp
 from stamphunt.model.layout import make_address, split_address
 from stamphunt.model.placement import Placement

@@ -14,11 +14,11 @@ import uvloop
 from msgspec import json
 
 from stamphunt.audit.expected import serve_expected_trees
-from stamphunt.history import warmup
-from stamphunt.history.client import HistoryClient
-from stamphunt.history.protocol import PING
-from stamphunt.history.service import JudgeService
 from stamphunt.journal.client import JournalClient
+from stamphunt.judge import warmup
+from stamphunt.judge.client import HistoryClient
+from stamphunt.judge.protocol import PING
+from stamphunt.judge.service import JudgeService
 from stamphunt.model.content import make_stamp, split_stamp
 from stamphunt.model.layout import FILE_SHIFT
 from stamphunt.model.records import FLAG_HAS_PAYLOAD, RECORD_DTYPE, RecordKind, encode_payload

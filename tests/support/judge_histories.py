@@ -5,8 +5,8 @@ from collections import Counter, defaultdict
 
 import numpy as np
 
-from stamphunt.history.judge import Judge
-from stamphunt.history.judge_types import Violation
+from stamphunt.judge.judge import Judge
+from stamphunt.judge.results import Violation
 from stamphunt.model.content import SEQUENCE_BITS, make_stamp
 from stamphunt.model.layout import Layout
 from stamphunt.model.records import (

@@ -8,7 +8,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from stamphunt.history.judge import Judge
+from stamphunt.judge.judge import Judge
 from stamphunt.model.content import split_stamp
 from stamphunt.model.layout import split_address
 from stamphunt.model.records import FLAG_HAS_PAYLOAD, RecordKind, decode_payload

@@ -11,8 +11,8 @@ from stamphunt.audit.judges import Judges
 from stamphunt.audit.replica_sets import Topology
 from stamphunt.audit.reporter import Reporter
 from stamphunt.audit.rounds import Rounds
-from stamphunt.history.client import HistoryClient
-from stamphunt.history.collector import FindingCollector
+from stamphunt.findings.collector import FindingCollector
+from stamphunt.judge.client import HistoryClient
 from stamphunt.model.placement import Placement
 from stamphunt.model.timeline import FaultEvent, FaultView
 from stamphunt.runtime.context import NodeContext

@@ -23,10 +23,10 @@ from stamphunt.audit.protocol import (
 from stamphunt.audit.scope import ADDRESS_LIMIT, NO_ADDRESSES, Extents, Scope, Units
 from stamphunt.audit.slots import serve_trees
 from stamphunt.audit.tree import HashTree, get_baseline
-from stamphunt.history.judge import Judge
-from stamphunt.history.judge_types import WRITE_OPEN, BlockStates, concatenate_states
-from stamphunt.history.protocol import JudgeUnavailableError
-from stamphunt.history.service import JudgeService
+from stamphunt.judge.judge import Judge
+from stamphunt.judge.protocol import JudgeUnavailableError
+from stamphunt.judge.results import WRITE_OPEN, BlockStates, concatenate_states
+from stamphunt.judge.service import JudgeService
 from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.runtime.context import NodeContext
 

@@ -4,11 +4,11 @@ from collections import defaultdict
 
 from stamphunt.audit import protocol
 from stamphunt.audit.comparison import Comparator, DisturbedError
-from stamphunt.audit.evidence import select_faults
 from stamphunt.audit.observation import Generation
 from stamphunt.audit.protocol import FilesRequest, FileStatus
 from stamphunt.audit.replica_sets import ReplicaSet
-from stamphunt.history.judge_types import DEFECT_KINDS
+from stamphunt.findings.classification import select_faults
+from stamphunt.judge.results import DEFECT_KINDS
 from stamphunt.model.content import MISSING, get_defect, split_stamp
 from stamphunt.model.findings import Finding, FindingKind, ReplicaEvidence, Stamp
 from stamphunt.model.layout import make_address, split_address

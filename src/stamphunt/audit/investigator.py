@@ -8,22 +8,22 @@ from collections.abc import Awaitable, Callable
 
 import numpy as np
 
-from stamphunt.audit.evidence import (
+from stamphunt.audit.judges import Judges
+from stamphunt.audit.observation import Generation
+from stamphunt.audit.protocol import Contents
+from stamphunt.audit.scope import ALL_UNITS
+from stamphunt.audit.sources import Source, SourceError, SourceGroup
+from stamphunt.findings.classification import (
     ReplicaState,
     describe_replica,
     get_block_bytes,
     refine_kind,
     select_faults,
 )
-from stamphunt.audit.judges import Judges
-from stamphunt.audit.observation import Generation
-from stamphunt.audit.protocol import Contents
-from stamphunt.audit.scope import ALL_UNITS
-from stamphunt.audit.sources import Source, SourceError, SourceGroup
-from stamphunt.history.client import HistoryClient
-from stamphunt.history.evidence import build_finding
-from stamphunt.history.judge_types import Violation
+from stamphunt.findings.violations import build_finding
 from stamphunt.journal.errors import HistoryLostError
+from stamphunt.judge.client import HistoryClient
+from stamphunt.judge.results import Violation
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.findings import Finding, FindingKind, Operation
 from stamphunt.model.placement import Placement

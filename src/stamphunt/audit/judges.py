@@ -9,8 +9,8 @@ from stamphunt.audit.expected import select_quiet
 from stamphunt.audit.observation import BlockHistory, Generation
 from stamphunt.audit.protocol import StatesRequest, WrittenBlocks, WrittenRequest
 from stamphunt.audit.scope import Extents, Scope
-from stamphunt.history.client import HistoryClient
-from stamphunt.history.judge_types import concatenate_states
+from stamphunt.judge.client import HistoryClient
+from stamphunt.judge.results import concatenate_states
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.layout import BLOCK_MASK, Layout
 from stamphunt.model.timeline import FaultView

@@ -4,7 +4,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from stamphunt.history.judge_types import UNFENCED_UNKNOWN, BlockStates
+from stamphunt.judge.results import UNFENCED_UNKNOWN, BlockStates
 from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.content import UNREADABLE, Defect
 

@@ -15,7 +15,7 @@ from pathlib import Path
 import numpy as np
 
 from stamphunt.audit.scope import ADDRESS_LIMIT, NO_ADDRESSES, Units, merge_addresses
-from stamphunt.history.judge import Judge
+from stamphunt.judge.judge import Judge
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.placement import compute_unit
 

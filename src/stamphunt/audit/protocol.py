@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from stamphunt.audit.scope import Extents, Scope
 from stamphunt.audit.tree import TreeKey
-from stamphunt.history.judge_types import BlockStates
+from stamphunt.judge.results import BlockStates
 from stamphunt.model.arrays import Int64Array
 from stamphunt.transport.method import Method
 

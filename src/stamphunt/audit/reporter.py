@@ -5,7 +5,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from stamphunt.audit.evidence import (
+from stamphunt.audit.investigator import Investigator, locate_fault
+from stamphunt.audit.observation import Observation
+from stamphunt.audit.protocol import Contents
+from stamphunt.findings.classification import (
     ReplicaState,
     describe_replica,
     get_block_bytes,
@@ -13,12 +16,9 @@ from stamphunt.audit.evidence import (
     select_faults,
     summarize_finding,
 )
-from stamphunt.audit.investigator import Investigator, locate_fault
-from stamphunt.audit.observation import Observation
-from stamphunt.audit.protocol import Contents
-from stamphunt.history.collector import FindingCollector
-from stamphunt.history.judge_types import DEFECT_KINDS
-from stamphunt.history.ledger import BriefFindings
+from stamphunt.findings.collector import FindingCollector
+from stamphunt.findings.ledger import BriefFindings
+from stamphunt.judge.results import DEFECT_KINDS
 from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.content import MISSING, Defect, split_stamp
 from stamphunt.model.findings import (

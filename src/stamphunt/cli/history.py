@@ -17,11 +17,11 @@ _MAX_EXPECTED_VALUES = 6
 
 def check_history(arguments: Namespace) -> int:
     if arguments.history.is_dir():
-        from stamphunt.history.saved import check_saved_run
+        from stamphunt.archive.saved import check_saved_run
 
         result = check_saved_run(arguments.history, arguments.consistency)
     else:
-        from stamphunt.history.jsonl import check_history_file
+        from stamphunt.archive.jsonl import check_history_file
 
         result = check_history_file(arguments.history, arguments.consistency or "regular")
     if arguments.json:
@@ -32,7 +32,7 @@ def check_history(arguments: Namespace) -> int:
 
 
 def print_history(arguments: Namespace) -> int:
-    from stamphunt.history.export import export_history
+    from stamphunt.archive.export import export_history
 
     with stop_on_closed_pipe():
         export_history(arguments.directory, sys.stdout.buffer)

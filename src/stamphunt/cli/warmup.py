@@ -8,12 +8,12 @@ from pathlib import Path
 
 import numpy as np
 
+from stamphunt.archive.export import ShardExporter
+from stamphunt.archive.jsonl import check_history_file
 from stamphunt.cli.decode_kernel import measure_range
 from stamphunt.cluster.warmup import load_all_kernels
-from stamphunt.history.export import ShardExporter
-from stamphunt.history.jsonl import check_history_file
-from stamphunt.history.pair_set import PairSet
-from stamphunt.history.warmup import LAYOUT, create_records
+from stamphunt.findings.pair_set import PairSet
+from stamphunt.judge.warmup import LAYOUT, create_records
 
 
 def load_command_kernels() -> None:

@@ -6,6 +6,7 @@ import logging
 from collections.abc import AsyncIterator, Coroutine
 from typing import Any, Literal
 
+from stamphunt.archive.saved import save_history
 from stamphunt.audit.auditor import Auditor
 from stamphunt.audit.investigator import Investigator
 from stamphunt.cluster import protocol
@@ -17,10 +18,9 @@ from stamphunt.cluster.watchdog import CheckerUnavailableError, HistoryWatch
 from stamphunt.cluster.writers import WriterReaper
 from stamphunt.faults.injector import FaultInjector
 from stamphunt.faults.timeline import Timeline
-from stamphunt.history.client import HistoryClient
-from stamphunt.history.collector import FindingCollector
-from stamphunt.history.saved import save_history
+from stamphunt.findings.collector import FindingCollector
 from stamphunt.journal.client import JournalClient
+from stamphunt.judge.client import HistoryClient
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.model.verdict import RunPhase

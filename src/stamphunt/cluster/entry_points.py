@@ -18,8 +18,8 @@ from stamphunt.cluster.machine import MachineRun
 from stamphunt.cluster.processes import Process
 from stamphunt.cluster.spawner import Event, Failed, Ready, Start
 from stamphunt.faults.validation import needs_volatile_disk
-from stamphunt.history.service import JudgeService
 from stamphunt.journal.node import run_journal
+from stamphunt.judge.service import JudgeService
 from stamphunt.metadata.remote import serve_metadata
 from stamphunt.metadata.sqlite import SqliteStore
 from stamphunt.model.errors import ConfigurationError

@@ -2,11 +2,11 @@
 
 from pathlib import Path
 
+from stamphunt.archive.saved import explain_saved_block, resolve_address
 from stamphunt.cluster.queries import locate_live_run, query_run
 from stamphunt.cluster.run_directory import read_spec
-from stamphunt.history.client import HistoryClient
-from stamphunt.history.saved import explain_saved_block, resolve_address
 from stamphunt.journal.client import JournalClient
+from stamphunt.judge.client import HistoryClient
 from stamphunt.model.explanation import BlockExplanation
 
 

@@ -28,7 +28,7 @@ from stamphunt.cluster.status import (
 )
 from stamphunt.cluster.watchdog import HistoryWatch
 from stamphunt.faults.timeline import Timeline
-from stamphunt.history.ledger import FindingLedger
+from stamphunt.findings.ledger import FindingLedger
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.store import MetadataUnavailableError
 from stamphunt.model.output_files import (

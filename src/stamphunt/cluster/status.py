@@ -7,7 +7,7 @@ from importlib.metadata import version
 from stamphunt.audit.auditor import AuditProgress
 from stamphunt.cluster.decision import has_effect
 from stamphunt.cluster.state import CoordinatorState
-from stamphunt.history.client import ShardStatus
+from stamphunt.judge.client import ShardStatus
 from stamphunt.model.histogram import create_histogram, get_percentile_ms
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario_file import describe_scenario

@@ -7,7 +7,7 @@ from functools import cache
 
 from stamphunt.stamp import kernels
 
-_MODULES = [f"stamphunt.{package}.warmup" for package in ("history", "workload", "audit")]
+_MODULES = [f"stamphunt.{package}.warmup" for package in ("judge", "workload", "audit")]
 
 
 @cache

@@ -3,7 +3,7 @@
 import asyncio
 import time
 
-from stamphunt.history.client import HistoryClient, ShardStatus
+from stamphunt.judge.client import HistoryClient, ShardStatus
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.runtime.context import NodeContext
 

@@ -13,7 +13,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from stamphunt.history.client import HistoryClient
+from stamphunt.judge.client import HistoryClient
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.layout import make_address, split_address

@@ -1,0 +1,165 @@
+"""Prints a saved run's history as JSON Lines, shard after shard.
+
+Each request is its own process, because a client may have several open on one block. Values are
+content IDs. A read of invalid bytes ends with `info` unless the run reported it, because only the
+bytes tell a legal mix of versions from a torn block.
+"""
+
+import itertools
+from collections.abc import Iterator
+from pathlib import Path
+from typing import BinaryIO
+
+import numpy as np
+
+from stamphunt.archive import export_kernels as kernels
+from stamphunt.archive.pair_map import EMPTY, create_map, reserve_entries
+from stamphunt.archive.pipeline import map_in_thread
+from stamphunt.archive.saved_shard import SavedShard, open_saved_run
+from stamphunt.findings.pair_set import PairSet
+from stamphunt.journal.client import HistoryLostError
+from stamphunt.judge.content_store import DamagedFileError
+from stamphunt.judge.events import EventLog
+from stamphunt.judge.results import Violation
+from stamphunt.model.arrays import Int64Array, RecordArray
+from stamphunt.model.content import SEQUENCE_BITS, WRITER_LIMIT
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.layout import Layout
+from stamphunt.model.records import RECORD_DTYPE, RecordKind
+
+_BLOCKS_PER_BATCH = 1 << 13
+
+
+def export_history(run_directory: Path, stream: BinaryIO) -> None:
+    """A shard ends at its first lost record, and ConfigurationError is raised after the last."""
+    spec, shards = open_saved_run(run_directory)
+    problems: list[str] = []
+    texts = (text for saved in shards for text in _format_shard(spec.layout, saved, problems))
+    # Another thread advances `texts`, while this one writes.
+    for text in map_in_thread(lambda _: next(texts, None), itertools.count()):
+        if text is None:
+            break
+        stream.write(text)
+    if problems:
+        raise ConfigurationError(f"the export is incomplete: {'; '.join(problems)}")
+
+
+def _format_shard(layout: Layout, saved: SavedShard, problems: list[str]) -> Iterator[memoryview]:
+    try:
+        exporter = ShardExporter(layout, _read_invalid_reads(saved))
+    except DamagedFileError as error:
+        problems.append(str(error))
+        return
+    for item in saved.read_log():
+        if not isinstance(item, HistoryLostError):
+            yield from exporter.format_records(item)
+        if isinstance(item, HistoryLostError) or exporter.has_gap:
+            problems.append(
+                f"records of shard {saved.shard} are lost at position {exporter.position}"
+            )
+            return
+
+
+def _read_invalid_reads(saved: SavedShard) -> PairSet:
+    """Return the address and position of each read whose invalid bytes the judge reported."""
+    pairs = PairSet()
+    for batch in EventLog(saved.store, saved.read_checkpoint().event_files).iterate_batches():
+        if found := [item for item in batch if isinstance(item, Violation) and item.content < 0]:
+            pairs.add(*np.array([(item.address, item.position) for item in found]).T)
+    return pairs
+
+
+class _ExtentSet:
+    def __init__(self) -> None:
+        self._bounds = np.empty(0, np.int64)
+        self._added: list[RecordArray] = []
+
+    def add_records(self, records: RecordArray) -> None:
+        if len(records):
+            self._added.append(records)
+
+    def get_bounds(self) -> Int64Array:
+        """Return the starts and ends of the merged extents, alternating and ascending."""
+        if self._added:
+            starts = np.concatenate([self._bounds[0::2], *(r["address"] for r in self._added)])
+            ends = np.concatenate([self._bounds[1::2], *(r["content"] for r in self._added)])
+            starts.sort()
+            ends.sort()
+            is_gap = starts[1:] > ends[:-1]
+            merged = starts[np.r_[True, is_gap]], ends[np.r_[is_gap, True]]
+            self._bounds, self._added = np.column_stack(merged).ravel(), []
+        return self._bounds
+
+
+class ShardExporter:
+    def __init__(self, layout: Layout, invalid_reads: PairSet) -> None:
+        self._invalid_reads = invalid_reads
+        self._texts = kernels.create_texts(layout)
+        self._numbers = np.zeros(WRITER_LIMIT, np.int64)
+        self._operations = create_map()
+        self._touched = create_map()
+        self._prefill_begun = _ExtentSet()
+        self._prefill_saved = _ExtentSet()
+        self.position = 0
+        self.has_gap = False
+
+    def format_records(self, records: RecordArray) -> Iterator[memoryview]:
+        """Yield whole lines. At a gap in a writer's numbers, set `has_gap` and stop."""
+        mask = np.zeros(len(records), np.bool_)
+        count = kernels.select_first_occurrences(records, self._numbers, mask)
+        self.has_gap = count < len(records)
+        kinds = records["kind"]
+        is_result = (kinds == RecordKind.READ_RESULT) | (kinds == RecordKind.READ_LATE)
+        indexes = np.flatnonzero(is_result & (records["content"] < 0))
+        is_reported = self._invalid_reads.select_present(
+            records["address"][indexes], self.position + indexes
+        )
+        kinds[indexes[~is_reported]] = RecordKind.READ_ABANDONED
+        self.position += count
+        records = np.compress(mask[:count], records[:count])
+
+        is_control = records["kind"] >= RecordKind.PREFILL_INTENT
+        for part in np.split(records, np.flatnonzero(is_control[1:] != is_control[:-1]) + 1):
+            if len(part) and part["kind"][0] >= RecordKind.PREFILL_INTENT:
+                yield from self._apply_control_records(part)
+            elif len(part):
+                yield from self._format_client_records(part)
+
+    def _apply_control_records(self, records: RecordArray) -> Iterator[memoryview]:
+        kinds = records["kind"]
+        self._prefill_begun.add_records(records[kinds <= RecordKind.PREFILL_ACKNOWLEDGED])
+        self._prefill_saved.add_records(records[kinds == RecordKind.PREFILL_ACKNOWLEDGED])
+        writers = records["content"][kinds >= RecordKind.WRITER_CLOSED]
+        if not len(writers):
+            return
+        rows = self._operations[:-1]
+        rows = rows[rows[:, 2] != EMPTY]
+        rows = rows[np.isin(rows[:, 0] >> SEQUENCE_BITS, writers)]
+        fenced_writers = records["content"][kinds == RecordKind.WRITER_FENCED]
+        outcomes = np.zeros(len(rows), RECORD_DTYPE)
+        outcomes["operation"], outcomes["address"], outcomes["count"] = rows[:, 0], rows[:, 1], 1
+        outcomes["kind"] = np.select(
+            [rows[:, 2] == kernels.OPEN_READ, np.isin(rows[:, 0] >> SEQUENCE_BITS, fenced_writers)],
+            [RecordKind.READ_ABANDONED, RecordKind.WRITE_FENCED],
+            RecordKind.WRITE_UNKNOWN,
+        )
+        yield from self._format_client_records(outcomes)
+
+    def _format_client_records(self, records: RecordArray) -> Iterator[memoryview]:
+        batch_numbers = np.cumsum(records["count"], dtype=np.int64) // _BLOCKS_PER_BATCH
+        for batch in np.split(records, np.flatnonzero(np.diff(batch_numbers)) + 1):
+            block_count = int(batch["count"].sum())
+            self._operations = reserve_entries(self._operations, block_count)
+            self._touched = reserve_entries(self._touched, block_count)
+            shape = block_count * kernels.MAX_EVENTS_PER_BLOCK, kernels.EVENT_COLUMN_COUNT
+            events = np.empty(shape, np.int64)
+            count = kernels.expand_records(
+                batch,
+                self._operations,
+                self._touched,
+                self._prefill_begun.get_bounds(),
+                self._prefill_saved.get_bounds(),
+                events,
+            )
+            output = np.empty(count * kernels.MAX_LINE_BYTES, np.uint8)
+            yield output[: kernels.format_events(events[:count], self._texts, output)].data

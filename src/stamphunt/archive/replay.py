@@ -1,0 +1,79 @@
+"""Judges the saved logs of a run again, several shards at a time."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from threading import Event
+from typing import NamedTuple
+
+from stamphunt.archive.saved_shard import SavedShard
+from stamphunt.journal.errors import HistoryLostError
+from stamphunt.judge.content_store import FileStore
+from stamphunt.judge.events import EventLog
+from stamphunt.judge.judge import Judge
+from stamphunt.judge.results import JudgeCounts
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.run import RunSpec
+from stamphunt.model.scenario import Consistency
+
+_MAX_THREADS = 4  # each has a judge, with a cache of up to 200 MiB
+
+
+class Replay(NamedTuple):
+    events: EventLog
+    doubts: list[str]  # the reasons why the shard's history is incomplete
+    operation_count: int
+
+
+def replay_shards(
+    spec: RunSpec, shards: list[SavedShard], consistency: Consistency, directory: Path
+) -> list[Replay]:
+    """The results keep their events in `directory`."""
+    cancellation = Event()
+
+    def replay_shard(saved: SavedShard) -> Replay:
+        shard_directory = directory / str(saved.shard)
+        judge = Judge(spec.layout, consistency, shard_directory / "judge")
+        events = EventLog(FileStore(shard_directory))
+        doubts = _apply_log(spec, saved, judge, events, cancellation)
+        return Replay(events, doubts, _count_operations(judge.counts))
+
+    with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), _MAX_THREADS)) as executor:
+        try:
+            return list(executor.map(replay_shard, shards))
+        finally:
+            cancellation.set()
+
+
+def _count_operations(counts: JudgeCounts) -> int:
+    writes = counts.writes_acknowledged + counts.writes_unknown + counts.writes_refused
+    return writes + counts.reads_judged + counts.reads_failed + counts.reads_abandoned
+
+
+def _apply_log(
+    spec: RunSpec, saved: SavedShard, judge: Judge, events: EventLog, cancellation: Event
+) -> list[str]:
+    """Return the reasons why the shard's history is incomplete."""
+    doubts: list[str] = []
+    try:
+        for item in saved.read_log():
+            if cancellation.is_set():
+                break
+            if not isinstance(item, HistoryLostError):
+                events.append(judge.apply(item))
+                continue
+            if not doubts:
+                doubts.append(
+                    f"records of shard {saved.shard} are lost or damaged, "
+                    f"from position {judge.position}"
+                )
+            judge.skip_gap(item.resume_position)
+        checkpoint = saved.read_checkpoint()
+    except ConfigurationError as error:
+        return [str(error)]
+    identity = checkpoint.run_id, checkpoint.shard, checkpoint.position
+    if identity != (spec.layout.run_id, saved.shard, judge.position):
+        doubts.append(f"the log in {saved.directory} is not the one that this run saved")
+    if judge.history_lost and not doubts:
+        doubts.append(f"records of a writer are missing in shard {saved.shard}")
+    return doubts

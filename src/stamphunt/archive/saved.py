@@ -1,0 +1,191 @@
+"""What can be done with a saved run: check, explain and export. None of it writes to the run."""
+
+import asyncio
+import os
+import re
+import tempfile
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from stamphunt.archive.export import export_history
+from stamphunt.archive.replay import replay_shards
+from stamphunt.archive.saved_shard import open_saved_run
+from stamphunt.archive.saving import save_history
+from stamphunt.findings.ledger import FindingLedger, summarize_finding
+from stamphunt.findings.notes import decode_note, partition_violations, summarize_violations
+from stamphunt.findings.pair_set import PairSet
+from stamphunt.findings.violations import build_finding
+from stamphunt.journal.archive import Archive
+from stamphunt.journal.client import HistoryLostError
+from stamphunt.judge.content_store import DamagedFileError
+from stamphunt.judge.events import EventLog
+from stamphunt.judge.operation_index.index import OperationIndex
+from stamphunt.judge.operation_index.operations import OperationFinder
+from stamphunt.judge.results import Note, Violation
+from stamphunt.judge.shard_state import restore_judge
+from stamphunt.model.arrays import RecordArray
+from stamphunt.model.check_result import CheckResult
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.explanation import BlockExplanation
+from stamphunt.model.findings import describe_unclassified
+from stamphunt.model.layout import Layout, make_address
+from stamphunt.model.output_files import VERDICT_FILE
+from stamphunt.model.run import RunSpec
+from stamphunt.model.scenario import Consistency
+from stamphunt.model.stored_json import read_json
+from stamphunt.model.verdict import Outcome, Verdict
+
+__all__ = [
+    "check_saved_run",
+    "explain_saved_block",
+    "export_history",
+    "resolve_address",
+    "save_history",
+]
+
+
+def resolve_address(layout: Layout, file: str, block: int) -> int:
+    """`file` is a path as in a finding, possibly under a mount point, or `f3` or `3`."""
+    match = re.fullmatch(rf"(?:(?:.*/)?{layout.directory}/)?f?([0-9]{{1,9}})", file)
+    if match is None or int(match[1]) >= layout.file_count:
+        raise ConfigurationError(
+            f"file {file!r} is not a file of this run, which has {layout.get_path(0)} "
+            f"to f{layout.file_count - 1}"
+        )
+    if not 0 <= block < layout.file_blocks:
+        raise ConfigurationError(
+            f"block {block} is outside the file, which has blocks 0 to {layout.file_blocks - 1}"
+        )
+    return make_address(int(match[1]), block)
+
+
+def explain_saved_block(run_directory: Path, address: int) -> BlockExplanation:
+    """Answer from the saved checkpoint and a few pages of the log."""
+    spec, shards = open_saved_run(run_directory)
+    saved = shards[spec.layout.get_shard(address)]
+    checkpoint = saved.read_checkpoint()
+    archive = Archive(saved.log_directory)
+
+    async def read_records(position: int, max_records: int) -> RecordArray:
+        if position >= archive.end_position:
+            raise HistoryLostError(checkpoint.position)
+        return archive.read(position, max_records)
+
+    async def run_lookup(function: Callable[..., Any], *arguments: object) -> Any:
+        return function(*arguments)
+
+    finder = OperationFinder(
+        index=OperationIndex(spec.layout, saved.store, checkpoint.index_files),
+        end_position=checkpoint.position,
+        read_records=read_records,
+        run_lookup=run_lookup,
+    )
+    try:
+        with tempfile.TemporaryDirectory(prefix="stamphunt-") as directory:
+            judge = restore_judge(
+                spec, checkpoint, saved.store, Path(directory), os.symlink, address
+            )
+            state = judge.get_block_states(np.array([address], np.int64))
+        return asyncio.run(finder.explain_block(spec.layout, state, judge.history_lost))
+    except (DamagedFileError, OSError) as error:
+        raise ConfigurationError(f"the saved history is damaged: {error}") from error
+
+
+def check_saved_run(run_directory: Path, consistency: Consistency | None = None) -> CheckResult:
+    """Judge the saved log again, and add what the run's audit and investigations journaled."""
+    spec, shards = open_saved_run(run_directory)
+    consistency = consistency or spec.contract.consistency
+    ledger = FindingLedger(spec.layout, spec.scenario.waivers)
+    with tempfile.TemporaryDirectory(prefix="stamphunt-") as temporary_directory:
+        replays = replay_shards(spec, shards, consistency, Path(temporary_directory))
+        logs = [replay.events for replay in replays]
+        is_same_contract = consistency == spec.contract.consistency
+        for events, noted in [(log, _merge_notes(ledger, log, is_same_contract)) for log in logs]:
+            _merge_violations(spec.layout, ledger, events, noted)
+
+    groups = ledger.get_groups()
+    doubts = [doubt for replay in replays for doubt in replay.doubts]
+    doubts += describe_unclassified(groups)
+    failures = [group.describe_cause() for group in groups if group.waiver is None]
+    waived = [
+        f"waived: {group.describe_cause()} ({group.waiver})"
+        for group in groups
+        if group.waiver is not None
+    ]
+    verdict: Outcome = "fail" if failures else "inconclusive"
+    if not failures and not doubts:
+        verdict, doubts = _get_recorded_verdict(run_directory, spec, is_same_contract)
+    return CheckResult(
+        verdict=verdict,
+        reasons=[*failures, *doubts, *waived],
+        consistency=consistency,
+        finding_count=ledger.count,
+        operation_count=sum(replay.operation_count for replay in replays),
+        findings=ledger.get_sorted_findings(),
+    )
+
+
+def _iterate_violations(events: EventLog) -> Iterator[list[Violation]]:
+    for batch in events.iterate_batches():
+        if violations := [event for event in batch if isinstance(event, Violation)]:
+            yield violations
+
+
+def _merge_notes(ledger: FindingLedger, events: EventLog, is_same_contract: bool) -> PairSet:
+    """Add the journaled findings, and return the blocks and contents of those from reads.
+
+    Under another contract, a finding from a read stands only if the judge has repeated it.
+    """
+    repeated, noted = PairSet(), PairSet()
+    if not is_same_contract:
+        for summary in map(summarize_violations, _iterate_violations(events)):
+            repeated.add(summary.addresses, summary.contents)
+    for batch in events.iterate_batches():
+        for note in (decode_note(event.data) for event in batch if isinstance(event, Note)):
+            entries = [(summarize_finding(item), item) for item in note.findings]
+            for brief, finding in (*entries, *((item, None) for item in note.brief)):
+                if brief.source == "read":
+                    noted.add(brief.addresses, brief.contents)
+                    if not is_same_contract:
+                        is_repeated = repeated.select_present(brief.addresses, brief.contents)
+                        brief = brief.select_entries(is_repeated)
+                if finding is None:
+                    ledger.add_brief(brief)
+                elif len(brief.addresses):
+                    ledger.add_finding(finding, is_admitted=True)
+    return noted
+
+
+def _merge_violations(
+    layout: Layout, ledger: FindingLedger, events: EventLog, noted: PairSet
+) -> None:
+    for violations in _iterate_violations(events):
+        summary = summarize_violations(violations)
+        indexes = np.flatnonzero(~noted.select_present(summary.addresses, summary.contents))
+        detailed, brief = partition_violations(ledger, (violations[i] for i in indexes.tolist()))
+        for violation in detailed:
+            ledger.add_finding(build_finding(layout, violation))
+        for item in brief:
+            ledger.add_brief(item)
+
+
+def _get_recorded_verdict(
+    run_directory: Path, spec: RunSpec, is_same_contract: bool
+) -> tuple[Outcome, list[str]]:
+    """The log cannot show that the audit was complete, so a pass needs the run's own pass."""
+    try:
+        recorded = read_json(run_directory / VERDICT_FILE, Verdict)
+    except ConfigurationError as error:
+        return "inconclusive", [f"the run's own verdict is needed for a pass: {error}"]
+    if int(recorded.run_id, 16) != spec.layout.run_id:
+        return "inconclusive", [f"{VERDICT_FILE} belongs to another run, {recorded.run_id}"]
+    if recorded.verdict == "pass":
+        return "pass", ["every read matches the history, and the run's audit was complete"]
+    reasons = [f"the run's own verdict is {recorded.verdict}: {text}" for text in recorded.reasons]
+    if recorded.verdict == "fail":
+        contract = "" if is_same_contract else f" under {spec.contract.consistency}"
+        reasons = [f"the run itself failed{contract}, so it does not prove a complete audit"]
+    return "pending" if recorded.verdict == "pending" else "inconclusive", reasons

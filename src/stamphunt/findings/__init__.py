@@ -1,0 +1,1 @@
+"""Collects, classifies and counts findings."""

@@ -1,0 +1,187 @@
+"""Collects the findings of a run in the coordinator.
+
+The journal is the only durable state. A finding enters the ledger once its note is committed, and
+a restarted coordinator reads all notes, and then investigates the violations that none covers.
+"""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Sequence
+
+from stamphunt.findings.ledger import BriefFindings, FindingLedger
+from stamphunt.findings.notes import (
+    FindingNote,
+    decode_note,
+    encode_note,
+    partition_violations,
+    split_into_notes,
+)
+from stamphunt.findings.violations import build_finding
+from stamphunt.journal.client import JournalClient
+from stamphunt.judge.client import HistoryClient
+from stamphunt.judge.protocol import GET_EVENTS, EventBatch, EventRequest
+from stamphunt.judge.results import Note, Violation
+from stamphunt.model.findings import Finding
+from stamphunt.runtime.context import NodeContext
+
+_POLL_SECONDS = 5.0
+_CONCURRENT_INVESTIGATIONS = 32
+# After this long without catching up, violations are reported without replica evidence.
+_MAX_BACKLOG_SECONDS = 60.0
+_VIOLATIONS_PER_NOTE = 256
+
+
+class FindingCollector:
+    def __init__(
+        self,
+        context: NodeContext,
+        history: HistoryClient,
+        journal: JournalClient,
+        investigate: Callable[[Violation], Awaitable[Finding]],
+        is_durable: bool = True,
+    ) -> None:
+        """Without `is_durable`, the ledger starts empty and `report` journals nothing."""
+        self._layout = context.spec.layout
+        self._history = history
+        self._journal = journal
+        self._investigate = investigate
+        self._is_durable = is_durable
+        self._shards = range(self._layout.shard_count)
+        self._handled_positions = [0 for _ in self._shards]
+        self._complete_positions = [0 for _ in self._shards]
+        self._required_positions = [0 for _ in self._shards]
+        self._polls: dict[int, asyncio.Future[EventBatch]] = {}
+        self._progress = asyncio.Condition()
+        self._slots = asyncio.Semaphore(_CONCURRENT_INVESTIGATIONS)
+        self._load_lock = asyncio.Lock()
+        self._is_loaded = not is_durable
+        self.ledger = FindingLedger(self._layout, context.spec.scenario.waivers)
+
+    async def run(self) -> None:
+        """Follow the judges until cancelled."""
+        await self.load()
+        async with asyncio.TaskGroup() as group:
+            for shard in self._shards:
+                group.create_task(self._follow_shard(shard))
+
+    async def load(self) -> None:
+        """Return once the ledger has the findings of all earlier coordinators."""
+        async with self._load_lock:
+            if not self._is_loaded:
+                positions = await self._history.take_generation()
+                await asyncio.gather(*map(self._load_notes, self._shards, positions))
+                self._is_loaded = True
+
+    async def report(self, findings: Sequence[Finding], brief: Sequence[BriefFindings]) -> None:
+        """Return once the findings are durable and in the ledger."""
+        await self.load()
+        get_shard = self._layout.get_shard
+        brief = [
+            item.select_entries(self.ledger.select_new(item.kind, item.addresses, item.contents))
+            for item in brief
+        ]
+
+        async def report_shard(shard: int) -> None:
+            for note in split_into_notes(
+                (item for item in findings if get_shard(item.address) == shard),
+                (item.select_entries(get_shard(item.addresses) == shard) for item in brief),
+            ):
+                await self._commit_note(shard, note)
+
+        await asyncio.gather(*map(report_shard, self._shards))
+
+    async def wait_until_caught_up(self, positions: Sequence[int]) -> None:
+        """Return once every violation before the generation `positions` is in the ledger."""
+        for shard, position in enumerate(positions):
+            self._required_positions[shard] = max(self._required_positions[shard], position)
+            if poll := self._polls.get(shard):
+                poll.cancel()
+        async with self._progress:
+            await self._progress.wait_for(
+                lambda: all(self._complete_positions[s] >= positions[s] for s in self._shards)
+            )
+
+    async def _load_notes(self, shard: int, generation: int) -> None:
+        request = EventRequest(shard, 0, generation + 1, notes_only=True, wait_seconds=0.0)
+        while True:
+            batch = await self._history.call(shard, GET_EVENTS, request)
+            for event in batch.events:
+                assert isinstance(event, Note)
+                self._apply_note(shard, decode_note(event.data))
+            if batch.complete_position > generation:
+                return
+            request.position = batch.next_position
+
+    async def _follow_shard(self, shard: int) -> None:
+        position = self._handled_positions[shard]
+        backlog_seconds = 0.0
+        while True:
+            required = self._required_positions[shard]
+            wait_seconds = 0.0 if self._complete_positions[shard] < required else _POLL_SECONDS
+            request = EventRequest(shard, position, required, False, wait_seconds)
+            start = time.monotonic()
+            poll = asyncio.ensure_future(self._history.call(shard, GET_EVENTS, request))
+            if wait_seconds:
+                self._polls[shard] = poll
+            try:
+                await asyncio.wait([poll])
+            finally:
+                poll.cancel()
+            if poll.cancelled():
+                continue
+            batch = poll.result()
+            backlog_seconds = max(backlog_seconds - (time.monotonic() - start), 0.0)
+            start = time.monotonic()
+            violations = []
+            for event in batch.events:
+                if isinstance(event, Violation):
+                    violations.append(event)
+                else:  # usually our own, but a dead coordinator's note may be committed late
+                    self._apply_note(shard, decode_note(event.data))
+            deadline = start + _MAX_BACKLOG_SECONDS - backlog_seconds
+            await self._handle_violations(shard, violations, deadline)
+            backlog_seconds += time.monotonic() - start
+            position = batch.next_position
+            async with self._progress:
+                self._complete_positions[shard] = max(
+                    self._complete_positions[shard], batch.complete_position
+                )
+                self._progress.notify_all()
+
+    async def _handle_violations(
+        self, shard: int, violations: list[Violation], deadline: float
+    ) -> None:
+        """Work in steps, so that findings appear early, and the ledger's room is up to date."""
+        start = 0
+        while start < len(violations):
+            has_room = self.ledger.has_shared_room()
+            end = (
+                min(start + _VIOLATIONS_PER_NOTE, len(violations)) if has_room else len(violations)
+            )
+            detailed, brief = partition_violations(self.ledger, violations[start:end])
+            findings = await asyncio.gather(
+                *(self._create_finding(item, deadline) for item in detailed)
+            )
+            notes = list(split_into_notes(findings, brief)) or [FindingNote()]
+            last_position = violations[end - 1].position
+            is_whole = end == len(violations) or violations[end].position > last_position
+            notes[-1].handled_position = last_position + is_whole
+            await asyncio.gather(*(self._commit_note(shard, note) for note in notes))
+            start = end
+
+    async def _create_finding(self, violation: Violation, deadline: float) -> Finding:
+        async with self._slots:
+            if time.monotonic() < deadline:
+                return await self._investigate(violation)
+            await asyncio.sleep(0)
+            return build_finding(self._layout, violation)
+
+    async def _commit_note(self, shard: int, note: FindingNote) -> None:
+        note.admit_findings(self.ledger)
+        if self._is_durable:
+            await asyncio.shield(self._journal.append(shard, encode_note(note)))
+        self._apply_note(shard, note)
+
+    def _apply_note(self, shard: int, note: FindingNote) -> None:
+        note.add_to_ledger(self.ledger)
+        self._handled_positions[shard] = max(self._handled_positions[shard], note.handled_position)

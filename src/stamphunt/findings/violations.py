@@ -1,0 +1,92 @@
+"""Turns a violation into a finding, as far as the history alone can."""
+
+from collections.abc import Sequence
+
+from stamphunt.judge.operation_index.operations import decode_stamp
+from stamphunt.judge.results import Violation
+from stamphunt.model.content import PREFILL_STAMP, ZEROS, split_stamp
+from stamphunt.model.findings import Finding, FindingKind, Operation
+from stamphunt.model.layout import Layout, split_address
+from stamphunt.stamp.blocks import describe_sectors, find_first_wrong_byte, generate_block
+
+_MAX_COMPARED_STAMPS = 16
+
+_DEFECT_DESCRIPTIONS = {
+    FindingKind.TORN_BLOCK: "a mix of sectors from different writes",
+    FindingKind.CORRUPT_BLOCK: "bytes that no write produced",
+    FindingKind.MISDIRECTED_BLOCK: "data that was written for another location",
+    FindingKind.FOREIGN_BLOCK: "data of another run",
+}
+
+
+def describe_stamp(stamp: int) -> str:
+    if stamp in (ZEROS, PREFILL_STAMP):
+        return "zeros" if stamp == ZEROS else "the prefill"
+    return "write {}:{}".format(*split_stamp(stamp))
+
+
+def summarize_violation(violation: Violation, found: str, witness: str | None) -> str:
+    """Return one sentence. `found` and `witness` name the content read and the proving write."""
+    if violation.content < 0:
+        return f"A read returned {_DEFECT_DESCRIPTIONS.get(violation.kind, 'no valid data')}."
+    match violation.kind:
+        case FindingKind.LOST_WRITE | FindingKind.STALE_READ:
+            reason = f"although {witness or 'a later write'} had already replaced it"
+        case FindingKind.REVERTED_WRITE:
+            reason = f"although an earlier read had seen {witness or 'another write'} replace it"
+        case FindingKind.LATE_WRITE:
+            reason = f"which landed after its write fence, over {witness or 'a later write'}"
+        case FindingKind.REFUSED_WRITE_APPLIED:
+            reason = "although the store refused that write"
+        case _:
+            reason = "which was never issued for this block"
+    return f"A read returned {found}, {reason}."
+
+
+def build_finding(
+    layout: Layout, violation: Violation, operations: Sequence[Operation] = ()
+) -> Finding:
+    """The violating read is added to `operations` if it is missing. `replicas` is left empty."""
+    address, content = violation.address, violation.content
+    file_index, block = split_address(address)
+    found_bytes = violation.found_bytes or b""
+    if content >= 0:
+        found_bytes = generate_block(layout, address, content)
+    witness = describe_stamp(violation.witness) if violation.witness else None
+    first_wrong_byte = None
+    if len(found_bytes) == layout.block_size:
+        expected = violation.expected[:_MAX_COMPARED_STAMPS]
+        first_wrong_byte = find_first_wrong_byte(layout, address, found_bytes, expected)
+    return Finding(
+        kind=violation.kind,
+        file=layout.get_path(file_index),
+        block=block,
+        expected_stamps=list(map(decode_stamp, violation.expected)),
+        found_bytes=found_bytes,
+        found_stamps=describe_sectors(found_bytes, layout, address),
+        replicas=[],
+        summary=summarize_violation(violation, describe_stamp(content), witness),
+        source="read",
+        first_wrong_byte=first_wrong_byte,
+        operations=_add_violating_read(violation, operations),
+        position=violation.position,
+        address=address,
+        content=content,
+    )
+
+
+def _add_violating_read(violation: Violation, operations: Sequence[Operation]) -> list[Operation]:
+    writer, sequence = split_stamp(violation.reader)
+    is_listed = any((item.writer, item.sequence) == (writer, sequence) for item in operations)
+    if is_listed or violation.read_begin < 0:
+        return list(operations)
+    read = Operation(
+        type="read",
+        writer=writer,
+        sequence=sequence,
+        begin=violation.read_begin,
+        end=violation.position,
+        outcome="returned",
+        returned=decode_stamp(violation.content) if violation.content >= 0 else None,
+    )
+    return sorted([*operations, read], key=lambda item: item.begin)

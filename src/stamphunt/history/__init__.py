@@ -1,1 +1,0 @@
-"""The judge, the block index and the findings ledger."""

@@ -1,1 +1,0 @@
-"""The consistency rule and its in-memory state. `history.judge` is the interface."""

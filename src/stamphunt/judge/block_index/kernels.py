@@ -1,0 +1,217 @@
+"""Search and merge rows of int64 columns that are sorted by their first column, the key."""
+
+from stamphunt.judge.jit import (
+    Words,
+    concurrent_kernel,
+    get_words,
+    get_words_at,
+    hash_word,
+    kernel,
+    prefetch_word,
+    subroutine,
+)
+from stamphunt.model.arrays import Int64Array
+
+PAGE_ROWS = 128
+_NO_KEY = (1 << 63) - 1
+_PREFETCH_DISTANCE = 32
+_GROUP_SIZE = 256  # keys that are searched together; their rows must stay in the processor's cache
+_WORD_BYTES = 8
+SCRATCH_WORDS = 3 * _GROUP_SIZE
+
+# Columns of a table of segments. The first two are memory addresses.
+_ROWS, _SUMMARY, _ROW_COUNT, _SUMMARY_SIZE, _FIRST_KEY, _LAST_KEY = range(6)
+TABLE_WIDTH = 6
+
+
+@subroutine
+def _get_filter_bits(hashed: int) -> int:
+    return (
+        1 << (hashed >> 32 & 63)
+        | 1 << (hashed >> 38 & 63)
+        | 1 << (hashed >> 44 & 63)
+        | 1 << (hashed >> 50 & 63)
+    )
+
+
+@subroutine
+def _get_filter_index(hashed: int, word_count: int) -> int:
+    return (hashed & 0xFFFFFFFF) * word_count >> 32
+
+
+@subroutine
+def _find_lower_bound(words: Words, stride: int, low: int, high: int, key: int) -> int:
+    while low < high:
+        middle = (low + high) >> 1
+        if words[middle * stride] < key:
+            low = middle + 1
+        else:
+            high = middle
+    return low
+
+
+@subroutine
+def _search_together(
+    words: Words, stride: int, size: int, span: int, keys: Words, lows: Words, count: int
+) -> None:
+    """Advance each `lows[i]` by less than `span`, to the last entry below `keys[i]`.
+
+    All searches take each step together, so that their cache misses overlap.
+    """
+    while span > 1:
+        half = span >> 1
+        span -= half
+        for index in range(count):
+            low = lows[index]
+            probe = min(low + half, size - 1)
+            low += (probe - low) & -(words[probe * stride] < keys[index])
+            lows[index] = low
+            prefetch_word(words, (low + (span >> 1)) * stride)
+
+
+@concurrent_kernel
+def summarize_rows(row_array: Int64Array, summary_array: Int64Array) -> None:
+    """Fill the zeroed summary: each page's first key, its largest last column, a Bloom filter."""
+    rows, summary = get_words(row_array), get_words(summary_array)
+    row_count, width = row_array.shape
+    page_count = (row_count + PAGE_ROWS - 1) // PAGE_ROWS
+    filter_size = len(summary_array) - 2 * page_count
+    for index in range(row_count):
+        key, last = rows[index * width], rows[index * width + width - 1]
+        page = index // PAGE_ROWS
+        if index % PAGE_ROWS == 0:
+            summary[page] = key
+        if last > summary[page_count + page]:
+            summary[page_count + page] = last
+        if index + _PREFETCH_DISTANCE < row_count:
+            hashed = hash_word(rows[(index + _PREFETCH_DISTANCE) * width])
+            prefetch_word(summary, 2 * page_count + _get_filter_index(hashed, filter_size))
+        hashed = hash_word(key)
+        summary[2 * page_count + _get_filter_index(hashed, filter_size)] |= _get_filter_bits(hashed)
+
+
+@subroutine
+def _filter_keys(
+    bloom: Words, bloom_size: int, hashes: Words, start: int, end: int, sources: Words
+) -> tuple[int, int]:
+    """Store in `sources` a group of indexes from `start` on whose keys may be in the segment.
+
+    Return the next `start`, and the size of the group. A negative hash excludes its key.
+    """
+    for index in range(start, min(start + _PREFETCH_DISTANCE, end)):
+        prefetch_word(bloom, _get_filter_index(hashes[index], bloom_size))
+    count = 0
+    while start < end and count < _GROUP_SIZE:
+        ahead = hashes[min(start + _PREFETCH_DISTANCE, end - 1)]
+        prefetch_word(bloom, _get_filter_index(ahead, bloom_size))
+        hashed = hashes[start]
+        word = bloom[_get_filter_index(hashed, bloom_size)]
+        sources[count] = start
+        count += (_get_filter_bits(hashed) & ~word | hashed >> 63) == 0
+        start += 1
+    return start, count
+
+
+@kernel
+def find_rows(
+    table_array: Int64Array, key_array: Int64Array, scratch: Int64Array, output_array: Int64Array
+) -> int:
+    """Copy the rows of each sorted key from the first segment of the table that has any.
+
+    Return the row count. If that exceeds `len(output_array)`, the rest was not stored. `scratch`
+    has SCRATCH_WORDS more words than `key_array`.
+    """
+    table, keys, output = get_words(table_array), get_words(key_array), get_words(output_array)
+    candidates, lows = get_words(scratch), get_words(scratch[_GROUP_SIZE:])
+    sources, hashes = get_words(scratch[2 * _GROUP_SIZE :]), get_words(scratch[SCRATCH_WORDS:])
+    key_count, (capacity, width) = len(key_array), output_array.shape
+    for index in range(key_count):
+        hashes[index] = hash_word(keys[index])
+    total = 0
+    for entry in range(0, table_array.size, TABLE_WIDTH):
+        rows, summary = get_words_at(table[entry + _ROWS]), get_words_at(table[entry + _SUMMARY])
+        row_count = table[entry + _ROW_COUNT]
+        page_count = (row_count + PAGE_ROWS - 1) // PAGE_ROWS
+        bloom = get_words_at(table[entry + _SUMMARY] + 2 * page_count * _WORD_BYTES)
+        bloom_size = table[entry + _SUMMARY_SIZE] - 2 * page_count
+        start = _find_lower_bound(keys, 1, 0, key_count, table[entry + _FIRST_KEY])
+        end = _find_lower_bound(keys, 1, start, key_count, table[entry + _LAST_KEY] + 1)
+        while start < end:
+            start, count = _filter_keys(bloom, bloom_size, hashes, start, end, sources)
+            for index in range(count):
+                candidates[index], lows[index] = keys[sources[index]], 0
+            _search_together(summary, 1, page_count, page_count, candidates, lows, count)
+            for index in range(count):
+                lows[index] *= PAGE_ROWS
+                prefetch_word(rows, (lows[index] + PAGE_ROWS // 2) * width)
+            _search_together(rows, width, row_count, PAGE_ROWS, candidates, lows, count)
+            for index in range(count):
+                prefetch_word(rows, (lows[index] + 2) * width)
+            for index in range(count):
+                row = lows[index] + (rows[lows[index] * width] < candidates[index])
+                while row < row_count and rows[row * width] == candidates[index]:
+                    if total < capacity:
+                        for column in range(width):
+                            output[total * width + column] = rows[row * width + column]
+                    hashes[sources[index]] = -1
+                    total += 1
+                    row += 1
+    return total
+
+
+@kernel
+def scan_keys(
+    row_array: Int64Array,
+    summary_array: Int64Array,
+    start_array: Int64Array,
+    end_array: Int64Array,
+    minimum: int,
+    output_array: Int64Array,
+) -> int:
+    """Store the first distinct keys in the extents whose last column is at least `minimum`."""
+    rows, summary, output = get_words(row_array), get_words(summary_array), get_words(output_array)
+    starts, ends = get_words(start_array), get_words(end_array)
+    row_count, width = row_array.shape
+    page_count = (row_count + PAGE_ROWS - 1) // PAGE_ROWS
+    count = 0
+    for extent in range(len(start_array)):
+        page = _find_lower_bound(summary, 1, 1, page_count, starts[extent]) - 1
+        while page < page_count and summary[page] < ends[extent]:
+            if summary[page_count + page] >= minimum:
+                high = (page + 1) * PAGE_ROWS if page + 1 < page_count else row_count
+                row = _find_lower_bound(rows, width, page * PAGE_ROWS, high, starts[extent])
+                while row < high and rows[row * width] < ends[extent]:
+                    key = rows[row * width]
+                    is_new = count == 0 or output[count - 1] != key
+                    if is_new and rows[row * width + width - 1] >= minimum:
+                        if count == len(output_array):
+                            return count
+                        output[count] = key
+                        count += 1
+                    row += 1
+            page += 1
+    return count
+
+
+@concurrent_kernel
+def merge_rows(newer_array: Int64Array, older_array: Int64Array, output_array: Int64Array) -> int:
+    """Merge two sorted inputs, and return the row count. A key in both keeps its newer rows."""
+    newer, older, output = get_words(newer_array), get_words(older_array), get_words(output_array)
+    width = output_array.shape[1]
+    newer_end, older_end = len(newer_array) * width, len(older_array) * width
+    left = right = total = 0
+    while left < newer_end or right < older_end:
+        newer_key = newer[left] if left < newer_end else _NO_KEY
+        older_key = older[right] if right < older_end else _NO_KEY
+        if newer_key == older_key and left < newer_end and right < older_end:
+            right += width
+            continue
+        is_newer = (newer_key < older_key) | (right == older_end)
+        source = newer if is_newer else older
+        offset = left if is_newer else right
+        for column in range(width):
+            output[total + column] = source[offset + column]
+        total += width
+        left += width * is_newer
+        right += width - width * is_newer
+    return int(total // width)

@@ -1,0 +1,82 @@
+"""The outcome index: rarely used facts about a block, which must not accumulate in memory.
+
+It holds tombstones (refused, fenced and revertible versions, and abandoned reads), and the
+findings that were reported. A row is `(hash, address, key, tag, *values)`.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from stamphunt.judge.block_index.files import FileStore
+from stamphunt.judge.block_index.sorted_index import SortedIndex
+from stamphunt.model.arrays import Int64Array
+from stamphunt.model.findings import FindingKind
+
+MAX_BUFFERED_ENTRIES = 1 << 14
+_ROW_WIDTH = 8
+_TOMBSTONE_TAG = 0
+_FINDING_TAGS = {kind: 1 + index for index, kind in enumerate(FindingKind)}
+_MULTIPLIER = 0x2545F4914F6CDD1D
+_HASH_MASK = (1 << 62) - 1
+
+_Identity = tuple[int, int, int]  # address, key, tag
+
+
+class Tombstone(NamedTuple):
+    flags: int
+    last_begin: int
+    expiry: int
+    successor: int
+
+
+class OutcomeIndex:
+    def __init__(self, files: FileStore) -> None:
+        self.index = SortedIndex(files, _ROW_WIDTH)
+        self._buffer: dict[_Identity, list[int]] = {}
+
+    def add_tombstones(self, rows: Int64Array) -> None:
+        """Add rows of `(address, key, *Tombstone)`."""
+        for address, key, *values in rows.tolist():
+            self._buffer[address, key, _TOMBSTONE_TAG] = values
+        self._flush_if_full()
+
+    def find_tombstone(self, address: int, key: int) -> Tombstone | None:
+        values = self._find_values((address, key, _TOMBSTONE_TAG))
+        return None if values is None else Tombstone(*values)
+
+    def add_finding(self, address: int, kind: FindingKind, content: int) -> bool:
+        """Record a finding, and return whether it is new."""
+        identity = address, content, _FINDING_TAGS[kind]
+        is_new = self._find_values(identity) is None
+        self._buffer[identity] = [0] * len(Tombstone._fields)
+        self._flush_if_full()
+        return is_new
+
+    def flush(self) -> None:
+        if self._buffer:
+            entries = self._buffer.items()
+            rows = np.array([(_hash_identity(key), *key, *values) for key, values in entries])
+            self.index.add_rows(rows[np.argsort(rows[:, 0])])
+            self.index.advance_merge()
+            self._buffer = {}
+
+    def _flush_if_full(self) -> None:
+        if len(self._buffer) >= MAX_BUFFERED_ENTRIES:
+            self.flush()
+
+    def _find_values(self, identity: _Identity) -> list[int] | None:
+        values = self._buffer.get(identity)
+        if values is None and self.index.run_count:
+            for row in self.index.find_rows(np.array([_hash_identity(identity)])).tolist():
+                if tuple(row[1:4]) == identity:
+                    values = row[4:]
+        return values
+
+
+def _hash_identity(identity: _Identity) -> int:
+    hashed = 0
+    for word in identity:
+        hashed = (hashed ^ word) * _MULTIPLIER
+        hashed = (hashed ^ hashed >> 61) & _HASH_MASK
+    return hashed

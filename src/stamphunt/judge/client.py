@@ -1,0 +1,193 @@
+"""Access to the judges from other processes."""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+import numpy as np
+
+from stamphunt.journal.client import JournalClient
+from stamphunt.judge import protocol
+from stamphunt.judge.protocol import UNAVAILABLE_MARKER, ShardStatus
+from stamphunt.judge.results import BlockStates, concatenate_states
+from stamphunt.model.arrays import Int64Array, RecordArray
+from stamphunt.model.explanation import BlockExplanation
+from stamphunt.model.findings import Operation
+from stamphunt.model.records import RecordKind, make_control_record
+from stamphunt.runtime.context import NodeContext
+from stamphunt.transport.method import (
+    Method,
+    RemoteError,
+    Request,
+    Response,
+    RpcError,
+    RpcTimeoutError,
+)
+
+__all__ = ["HistoryClient", "ShardStatus"]
+
+logger = logging.getLogger(__name__)
+
+QUERY_TIMEOUT_SECONDS = 30.0
+_PING_INTERVAL_SECONDS = 0.5
+_PING_TIMEOUT_SECONDS = 2.0
+_MAX_TIMEOUT_FACTOR = 16
+_MAX_RETRY_SECONDS = 0.5
+_RETURN_INTERVAL_SECONDS = 5.0
+_ADDRESSES_PER_REQUEST = 1 << 16
+
+
+class HistoryClient:
+    """No answer is older than a status that this client has already returned for the shard."""
+
+    def __init__(self, context: NodeContext, journal: JournalClient) -> None:
+        self._network = context.network
+        self._journal = journal
+        self._layout = context.spec.layout
+        self._node_count = context.spec.scenario.checker.node_count
+        self._shards = range(self._layout.shard_count)
+        self._nodes = [shard % self._node_count for shard in self._shards]
+        self._positions = [0 for _ in self._shards]
+        self._returns: dict[int, asyncio.Task[None]] = {}  # by shard; while its own judge is away
+
+    def switch_judge(self, shard: int) -> None:
+        """Send further calls for `shard` to the next judge, and stay with that one."""
+        self._nodes[shard] = (self._nodes[shard] + 1) % self._node_count
+        if task := self._returns.pop(shard, None):
+            task.cancel()
+
+    async def call(
+        self,
+        shard: int,
+        method: Method[Request, Response],
+        request: Request,
+        timeout: float | None = QUERY_TIMEOUT_SECONDS,
+    ) -> Response:
+        """Call the judges in turn until one answers. Raises the RemoteError of a handler.
+
+        `timeout` is that of the first attempts. It grows, so that a slow machine makes progress.
+        """
+        factor, delay, attempt_count = 1, 0.02, 0
+        while True:
+            node = self._nodes[shard]
+            try:
+                return await self._call_judge(f"judge-{node}", method, request, timeout, factor)
+            except RpcError as error:
+                if isinstance(error, RemoteError) and UNAVAILABLE_MARKER not in str(error):
+                    raise
+                if isinstance(error, RpcTimeoutError):
+                    factor = min(2 * factor, _MAX_TIMEOUT_FACTOR)
+                attempt_count += 1
+                if attempt_count.bit_count() == 1:
+                    logger.info("shard %d, attempt %d: %s", shard, attempt_count, error)
+            if self._nodes[shard] == node:
+                self.switch_judge(shard)
+                self._returns[shard] = asyncio.create_task(self._return_to_own_judge(shard))
+            if attempt_count % self._node_count == 0:
+                await asyncio.sleep(delay)
+                delay = min(2 * delay, _MAX_RETRY_SECONDS)
+
+    async def get_status(self, shard: int, min_position: int = 0) -> ShardStatus:
+        request = shard, max(min_position, self._positions[shard])
+        status = await self.call(shard, protocol.GET_STATUS, request)
+        self._positions[shard] = max(self._positions[shard], status.position)
+        return status
+
+    async def append_control(self, records: RecordArray) -> list[int]:
+        """Commit `records` on every shard, and return the position of the first, by shard."""
+        appends = (self._journal.append(shard, records) for shard in self._shards)
+        return await asyncio.gather(*map(asyncio.shield, appends))
+
+    async def take_generation(self) -> list[int]:
+        return await self.append_control(make_control_record(RecordKind.GENERATION))
+
+    async def wait_for_judges(self) -> list[int]:
+        """Take a generation, and return it once the judge of every shard has passed it."""
+        positions = await self.take_generation()
+        await asyncio.gather(*(self.get_status(s, positions[s] + 1) for s in self._shards))
+        return positions
+
+    async def get_block_states(
+        self, addresses: Int64Array, min_positions: Sequence[int] | None = None
+    ) -> BlockStates:
+        """Return the states in the order of `addresses`. `min_positions` is by shard."""
+        shards = self._layout.get_shard(addresses)
+
+        async def query_shard(shard: int) -> list[BlockStates]:
+            position = max(
+                self._positions[shard], 0 if min_positions is None else min_positions[shard]
+            )
+            selected = addresses[shards == shard]
+            call = partial(self.call, shard, protocol.GET_BLOCK_STATES)
+            return [
+                await call((shard, position, selected[start : start + _ADDRESSES_PER_REQUEST]))
+                for start in range(0, len(selected), _ADDRESSES_PER_REQUEST)
+            ]
+
+        results = await asyncio.gather(*map(query_shard, np.unique(shards).tolist()))
+        states = concatenate_states([part for parts in results for part in parts])
+        return states.select_blocks(np.argsort(np.argsort(shards, kind="stable")))
+
+    async def get_operations(
+        self, address: int, stamps: Sequence[int], near_position: int
+    ) -> list[Operation]:
+        """Return the writes of `stamps` and the operations around the committed `near_position`.
+
+        Only the first 64 client stamps are looked up. The prefill is not an operation.
+        """
+        shard = self._layout.get_shard(address)
+        request = address, self._positions[shard], list(stamps), near_position
+        return await self.call(shard, protocol.GET_OPERATIONS, request)
+
+    async def get_record_flags(self, address: int, position: int) -> int:
+        """Return `flags` of the committed record at `position`. Raises HistoryLostError."""
+        chunk = await self._journal.read(self._layout.get_shard(address), position, 1)
+        return int(chunk.records["flags"][0]) if len(chunk.records) else 0
+
+    async def explain_block(self, address: int) -> BlockExplanation:
+        shard = self._layout.get_shard(address)
+        return await self.call(shard, protocol.EXPLAIN_BLOCK, (address, self._positions[shard]))
+
+    async def _return_to_own_judge(self, shard: int) -> None:
+        """Without this, successive failures would leave all shards with one judge."""
+        node = shard % self._node_count
+        while self._nodes[shard] != node:
+            await asyncio.sleep(_RETURN_INTERVAL_SECONDS)
+            with suppress(RpcError):
+                request = shard, self._positions[shard]
+                await self._network.call(
+                    f"judge-{node}", protocol.GET_STATUS, request, _PING_TIMEOUT_SECONDS
+                )
+                self._nodes[shard] = node
+
+    async def _call_judge(
+        self,
+        name: str,
+        method: Method[Request, Response],
+        request: Request,
+        timeout: float | None,
+        factor: int,
+    ) -> Response:
+        """Call once. Pings detect a paused or cut-off judge long before `timeout`."""
+        ping_timeout = factor * _PING_TIMEOUT_SECONDS
+        try:
+            connection = await asyncio.wait_for(self._network.get_connection(name), ping_timeout)
+        except TimeoutError:
+            raise RpcTimeoutError(f"cannot connect to {name} within {ping_timeout} s") from None
+        reply = connection.call(method, request, timeout and factor * timeout)
+        try:
+            while not (await asyncio.wait([reply], timeout=_PING_INTERVAL_SECONDS))[0]:
+                ping = connection.call(protocol.PING, None, ping_timeout)
+                try:
+                    futures: list[asyncio.Future[Any]] = [reply, ping]
+                    await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
+                finally:
+                    error = None if ping.cancel() else ping.exception()
+                if error and not reply.done():
+                    raise error
+            return reply.result()
+        finally:
+            reply.cancel()

@@ -1,0 +1,68 @@
+"""The violations and notes of one shard in position order, on disk but for the newest."""
+
+import bisect
+from collections.abc import Iterator, Sequence
+from operator import attrgetter
+
+import zstandard
+from msgspec import msgpack
+
+from stamphunt.judge.content_store import FileStore
+from stamphunt.judge.protocol import Event, RangeFile
+from stamphunt.judge.results import Note
+
+_FILE_BYTES = 2 << 20
+_DECODER = msgpack.Decoder(list[Event])
+
+
+def _estimate_size(event: Event) -> int:
+    if isinstance(event, Note):
+        return 64 + len(event.data)
+    return 64 + 9 * len(event.expected) + len(event.found_bytes or b"")
+
+
+class EventLog:
+    def __init__(self, store: FileStore, files: Sequence[RangeFile] = ()) -> None:
+        """`files` is a result of `write_files`."""
+        self._store = store
+        self._files = list(files[:-1])
+        self._tail = self._read_file(files[-1]) if files else []
+        self._tail_bytes = sum(map(_estimate_size, self._tail))
+        self.end_position = files[-1].end if files else 0  # after the last event
+
+    def append(self, events: list[Event]) -> None:
+        for event in sorted(events, key=attrgetter("position")):
+            # The events of one position stay in one file, so that a position is a valid cursor.
+            if self._tail_bytes > _FILE_BYTES and event.position >= self.end_position:
+                self._files.append(self._write_tail())
+                self._tail, self._tail_bytes = [], 0
+            assert event.position + 1 >= self.end_position, "events arrive in position order"
+            self._tail.append(event)
+            self._tail_bytes += _estimate_size(event)
+            self.end_position = event.position + 1
+
+    def read_batch(self, position: int) -> list[Event]:
+        """Return some of the events from `position` on, and none only if there is none."""
+        index = bisect.bisect_right(self._files, position, key=attrgetter("end"))
+        events = self._read_file(self._files[index]) if index < len(self._files) else self._tail
+        return events[bisect.bisect_left(events, position, key=attrgetter("position")) :]
+
+    def iterate_batches(self) -> Iterator[list[Event]]:
+        position = 0
+        while events := self.read_batch(position):
+            yield events
+            position = events[-1].position + 1
+
+    def get_sealed_files(self) -> list[RangeFile]:
+        return list(self._files)
+
+    def write_files(self) -> list[RangeFile]:
+        """Return files that hold every event. All but the last are also in later results."""
+        return [*self._files, self._write_tail()] if self._tail else []
+
+    def _write_tail(self) -> RangeFile:
+        file = self._store.add_bytes(zstandard.compress(msgpack.encode(self._tail), 1))
+        return RangeFile(file, self._tail[0].position, self.end_position, len(self._tail))
+
+    def _read_file(self, file: RangeFile) -> list[Event]:
+        return _DECODER.decode(zstandard.decompress(self._store.read_bytes(file.file)))

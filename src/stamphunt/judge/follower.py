@@ -1,0 +1,302 @@
+"""Keeps one shard's state up to date with the journal, and publishes its checkpoints.
+
+All local files are a cache. After any failure the follower starts again from the published
+checkpoint, or from position 0 if that is lost, and refuses requests until then.
+"""
+
+import asyncio
+import contextlib
+import errno
+import logging
+import os
+import secrets
+import shutil
+import time
+from collections.abc import Callable, Iterator
+
+from stamphunt.journal.blobs import BlobStore
+from stamphunt.journal.client import HistoryLostError, JournalClient, LogChunk
+from stamphunt.judge.block_index.files import CorruptFileError
+from stamphunt.judge.checkpoints import CheckpointLostError, CheckpointReplicator, Publication
+from stamphunt.judge.content_store import DamagedFileError, FileStore
+from stamphunt.judge.operation_index.index import get_absorbable_files
+from stamphunt.judge.protocol import JudgeUnavailableError, ShardStatus
+from stamphunt.judge.scheduler import QueryScheduler
+from stamphunt.judge.shard_state import ShardState
+from stamphunt.model.histogram import get_bucket
+from stamphunt.runtime.context import NodeContext
+from stamphunt.transport.method import RpcError
+
+logger = logging.getLogger(__name__)
+
+_CHUNK_RECORDS = 1 << 16
+_POLL_SECONDS = 1.0
+# Without a waiting request, records collect this long: a call per commit would waste CPU.
+_BATCH_SECONDS = 0.02
+_MAX_SILENCE_SECONDS = 3.0
+_MAX_RETRY_SECONDS = 5.0
+_MIN_CHECKPOINT_SECONDS = 0.05
+_TAKEOVER_INTERVALS = 3
+_DISK_ERRORS = OSError, DamagedFileError, CheckpointLostError, JudgeUnavailableError
+
+
+def _iterate_causes(error: BaseException) -> Iterator[BaseException]:
+    if isinstance(error, BaseExceptionGroup):
+        for inner in error.exceptions:
+            yield from _iterate_causes(inner)
+    else:
+        yield error
+
+
+class ShardFollower:
+    def __init__(
+        self,
+        context: NodeContext,
+        journal: JournalClient,
+        blobs: BlobStore,
+        scheduler: QueryScheduler,
+        shard: int,
+    ) -> None:
+        self._context = context
+        self._journal = journal
+        self._scheduler = scheduler
+        self._shard = shard
+        self._directory = context.disk.directory / "judge" / f"shard-{shard}"
+        self.store = FileStore(self._directory / "files")
+        self._replicator = CheckpointReplicator(context, blobs, shard, self.store)
+        self._lost_version: int | None = None
+        self._failure = ""
+        self._request_errors: asyncio.Queue[Exception] = asyncio.Queue()
+        self._has_index_files = False
+        self._changed = asyncio.Event()
+        self._demand = asyncio.Event()
+        self._required_position = 0
+        self._caught_up_at = time.monotonic()
+        self._read_started_at: float | None = None
+        self._pending_since: float | None = None  # commit time of the oldest unjudged record
+        self.state: ShardState | None = None
+        self.committed_position = -1  # unknown
+        self.judged_record_count = 0  # by this process
+        self.used_at = time.monotonic()
+
+    @property
+    def lag_seconds(self) -> float:
+        since = self._pending_since
+        return 0.0 if since is None else time.monotonic() - since
+
+    async def run(self) -> None:
+        delay = 0.05
+        while True:
+            started_at = time.monotonic()
+            try:
+                await self._follow_shard()
+            except Exception as error:
+                self._handle_failure(error)
+            finally:
+                state, self.state = self.state, None
+                self._notify_waiters()
+                if state is not None:
+                    await state.close()
+            is_recurring = time.monotonic() - started_at < 2 * _MAX_RETRY_SECONDS
+            delay = min(2 * delay, _MAX_RETRY_SECONDS) if is_recurring else 0.05
+            await asyncio.sleep(delay)
+
+    def stop(self) -> None:
+        """Refuse waiting and later requests. The caller then cancels `run`."""
+        self._failure = f"shard {self._shard} is no longer followed"
+
+    async def get_state(self, min_position: int, needs_index: bool = False) -> ShardState:
+        """Wait until the judge is at `min_position`. Raises JudgeUnavailableError."""
+        self.used_at = time.monotonic()
+        while True:
+            state = self.state
+            if state is None:
+                if self._failure:
+                    raise JudgeUnavailableError(self._failure)
+            elif failure := state.judge.failure:
+                self._request_errors.put_nowait(failure)
+                raise JudgeUnavailableError(repr(failure))
+            elif state.judge.position < min_position or self.committed_position < 0:
+                self.check_journal_contact()
+                self._required_position = max(self._required_position, min_position)
+                self._demand.set()
+            elif self._has_index_files or not needs_index:
+                return state
+            await self._wait_for_change(_POLL_SECONDS)
+
+    async def wait_until(self, predicate: Callable[[], bool], timeout: float) -> None:
+        deadline = time.monotonic() + timeout
+        while not predicate() and (remaining := deadline - time.monotonic()) > 0:
+            await self._wait_for_change(remaining)
+
+    def check_journal_contact(self) -> None:
+        """A judge that is cut off from the journal must not look as if it had caught up."""
+        started_at = self._read_started_at
+        if started_at is not None and time.monotonic() - started_at > _MAX_SILENCE_SECONDS:
+            raise JudgeUnavailableError(f"no reply from the journal for shard {self._shard}")
+
+    def get_status(self, state: ShardState) -> ShardStatus:
+        judge = state.judge
+        return ShardStatus(
+            position=judge.position,
+            committed_position=max(self.committed_position, judge.position),
+            lag_seconds=self.lag_seconds,
+            lag_histogram=state.lag_histogram,
+            counts=judge.counts,
+            history_lost=judge.history_lost,
+            unsettled_writers=judge.get_unsettled_writers(),
+        )
+
+    @contextlib.contextmanager
+    def guard_request(self, state: ShardState) -> Iterator[None]:
+        """Rebuild `state` if a request finds its files damaged, and redirect the client."""
+        try:
+            yield
+        except RpcError:
+            raise
+        except (DamagedFileError, OSError) as error:
+            if state is self.state:
+                self._request_errors.put_nowait(error)
+            raise JudgeUnavailableError(repr(error)) from error
+
+    async def _follow_shard(self) -> None:
+        publication = await self._replicator.get_publication()
+        state = self.state = await self._open_state(publication)
+        self._failure = ""
+        self._request_errors = asyncio.Queue()
+        logger.info("following shard %d from position %d", self._shard, state.judge.position)
+        self._notify_waiters()
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._apply_log(state))
+            group.create_task(self._publish_checkpoints(state, publication))
+            raise await self._request_errors.get()
+
+    async def _open_state(self, publication: Publication) -> ShardState:
+        self._has_index_files, self.committed_position = False, -1
+        self._check_quota()
+        self.store.directory.mkdir(parents=True, exist_ok=True)
+        for path in self._directory.glob("work-*"):
+            await asyncio.to_thread(shutil.rmtree, path, ignore_errors=True)
+        if publication.version != self._lost_version:
+            await self._replicator.fetch_manifest(publication)
+        kept = {file.digest for file in publication.get_files()}
+        await asyncio.to_thread(self.store.delete_files, {*os.listdir(self.store.directory)} - kept)
+        if checkpoint := publication.checkpoint:
+            # The newest index runs are needed now, because the next run may absorb them.
+            files = [file for _, file in checkpoint.judge_files]
+            files += [item.file for item in get_absorbable_files(checkpoint.index_files)]
+            files += [item.file for item in checkpoint.event_files[-1:]]
+            await self._replicator.fetch_files(publication, files, verify=True)
+            files = [item.file for item in checkpoint.event_files]
+            await self._replicator.fetch_files(publication, files, verify=False)
+        directory = self._directory / f"work-{secrets.token_hex(4)}"
+        directory.mkdir()
+        try:
+            return await asyncio.to_thread(
+                ShardState, self._context.spec, self._shard, self.store, directory, checkpoint
+            )
+        except (CorruptFileError, DamagedFileError) as error:
+            raise CheckpointLostError(publication.version, error) from error
+
+    async def _apply_log(self, state: ShardState) -> None:
+        """The lag of a replay is not counted: another judge has usually judged those records."""
+        is_replaying = True
+        self._caught_up_at = time.monotonic()
+        reading = asyncio.create_task(self._read_chunk(state.judge.position, 0.0))
+        try:
+            while True:
+                try:
+                    chunk = await reading
+                except HistoryLostError as error:
+                    logger.error("shard %d: history is lost: %s", self._shard, error)
+                    state.judge.skip_gap(error.resume_position)
+                    reading = asyncio.create_task(self._read_chunk(state.judge.position, 0.0))
+                    continue
+                received_at = time.monotonic()
+                assert chunk.position == state.judge.position
+                end = chunk.position + len(chunk.records)
+                is_behind = end < chunk.committed_position
+                if is_behind:
+                    reading = asyncio.create_task(self._read_chunk(end, 0.0))
+                self.committed_position = chunk.committed_position
+                if len(chunk.records):
+                    backlog_seconds = received_at - self._caught_up_at if is_behind else 0.0
+                    self._pending_since = received_at - (chunk.age_seconds or backlog_seconds)
+                    with self._scheduler.defer_queries():
+                        await state.apply_records(chunk.records)
+                    self.judged_record_count += len(chunk.records)
+                    if not is_replaying:
+                        state.lag_histogram[get_bucket(self.lag_seconds)] += len(chunk.records)
+                self._notify_waiters()
+                if not is_behind:
+                    is_replaying, self._caught_up_at = False, time.monotonic()
+                    self._pending_since = None
+                    if self._required_position <= end and 0 < len(chunk.records) < _CHUNK_RECORDS:
+                        self._demand.clear()
+                        with contextlib.suppress(TimeoutError):
+                            await asyncio.wait_for(self._demand.wait(), _BATCH_SECONDS)
+                    reading = asyncio.create_task(self._read_chunk(end, _POLL_SECONDS))
+        finally:
+            reading.cancel()
+            self._read_started_at = None
+
+    async def _read_chunk(self, position: int, wait_seconds: float) -> LogChunk:
+        self._read_started_at = time.monotonic()
+        try:
+            return await self._journal.read(self._shard, position, _CHUNK_RECORDS, wait_seconds)
+        finally:
+            self._read_started_at = None
+
+    async def _publish_checkpoints(self, state: ShardState, known: Publication) -> None:
+        """Of several followers of a shard, the one that published last goes on doing so."""
+        if known.checkpoint:
+            files = [item.file for item in known.checkpoint.index_files]
+            await self._replicator.fetch_files(known, files, verify=False)
+        self._has_index_files = True
+        self._notify_waiters()
+        interval = self._context.spec.scenario.checker.checkpoint_interval
+        kept_files = known.get_files()
+        passive_count = 0
+        while True:
+            await asyncio.sleep(max(interval, _MIN_CHECKPOINT_SECONDS))
+            self._check_quota()
+            await state.merge_index_runs()
+            current = await self._replicator.get_publication()
+            if current.version != known.version:
+                known, passive_count = current, _TAKEOVER_INTERVALS
+            passive_count = max(passive_count - 1, 0)
+            # A passive follower writes checkpoints too, because that frees the judge's old files.
+            checkpoint = await state.write_checkpoint()
+            is_lost = known.version == self._lost_version
+            if not passive_count and checkpoint.position + is_lost > known.position:
+                if known.checkpoint is None and not is_lost:
+                    with contextlib.suppress(CheckpointLostError):
+                        await self._replicator.fetch_manifest(known)
+                if published := await self._replicator.publish(checkpoint, known, not is_lost):
+                    known, kept_files = published, published.get_files()
+            await state.delete_unused_files(kept_files)
+
+    def _handle_failure(self, error: Exception) -> None:
+        causes = list(_iterate_causes(error))
+        self._failure = f"shard {self._shard}: {causes[0]!r}"
+        is_expected = isinstance(causes[0], _DISK_ERRORS)
+        logger.warning("restarting %s", self._failure, exc_info=None if is_expected else error)
+        for cause in causes:
+            if isinstance(cause, CheckpointLostError):
+                self._lost_version = cause.version
+            elif isinstance(cause, DamagedFileError) and cause.file is not None:
+                with contextlib.suppress(OSError):
+                    self.store.delete_files([cause.file.digest])
+
+    def _check_quota(self) -> None:
+        if self._context.disk.is_over_quota():
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(self._directory))
+
+    def _notify_waiters(self) -> None:
+        self._changed.set()
+        self._changed = asyncio.Event()
+
+    async def _wait_for_change(self, timeout: float) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                await self._changed.wait()

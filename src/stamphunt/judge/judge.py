@@ -1,0 +1,287 @@
+"""The judge: a deterministic function of one shard's log. docs/judge.md states its rule.
+
+Its results do not depend on how the log is divided into chunks, on the cache size, on queries,
+or on checkpoints. After an OSError the judge is unusable: create or restore another one.
+"""
+
+from collections.abc import Sequence
+from concurrent.futures import Executor
+from pathlib import Path
+
+import numpy as np
+
+from stamphunt.judge.block_index.files import CorruptFileError
+from stamphunt.judge.results import (
+    BlockStates,
+    JudgeCounts,
+    Note,
+    Violation,
+    concatenate_states,
+)
+from stamphunt.judge.rule import batch, cache, checkpoint, dispatch, prefill, versions
+from stamphunt.judge.rule import heap as h
+from stamphunt.judge.rule.classifier import Classifier, Subject
+from stamphunt.judge.rule.state import JudgeState
+from stamphunt.model.arrays import Int64Array, RecordArray
+from stamphunt.model.content import PREFILL_STAMP
+from stamphunt.model.layout import Layout
+from stamphunt.model.records import (
+    FLAG_HAS_PAYLOAD,
+    PAYLOAD_BYTES_PER_RECORD,
+    RECORD_DTYPE,
+    RecordKind,
+    decode_payload,
+    make_control_record,
+)
+from stamphunt.model.scenario import Consistency
+
+DEFAULT_CACHE_BLOCKS = 1 << 20
+DEFAULT_SCAN_LIMIT = 1 << 20
+_BATCH_SIZE = 1 << 14  # records, and blocks of a query
+
+Event = Violation | Note
+
+
+class Judge:
+    def __init__(
+        self,
+        layout: Layout,
+        consistency: Consistency,
+        directory: Path | None,
+        cache_blocks: int = DEFAULT_CACHE_BLOCKS,
+    ) -> None:
+        """With `directory=None` all state stays in memory, and there are no checkpoints."""
+        self.layout = layout
+        self.consistency = consistency
+        self.position = 0  # of the next record
+        self._state = JudgeState(consistency == "linearizable", directory, cache_blocks)
+        self._classifier = Classifier(layout, self._state)
+        self._held_records = np.zeros(0, RECORD_DTYPE)  # a record and a part of its payload
+        self._batch = batch.create_batch()
+
+    @classmethod
+    def restore(
+        cls,
+        layout: Layout,
+        consistency: Consistency,
+        directory: Path,
+        paths: Sequence[Path],
+        cache_blocks: int = DEFAULT_CACHE_BLOCKS,
+        only_address: int | None = None,
+    ) -> "Judge":
+        """Continue from a checkpoint. Its files are used in place, and must keep their names.
+
+        With `only_address`, few files are read, and the judge can only return that block's state.
+        Raises CorruptFileError, an OSError, if they are damaged or belong to another run.
+        """
+        judge = cls(layout, consistency, directory, cache_blocks)
+        progress = checkpoint.read_checkpoint(judge._state, paths, only_address)
+        if (progress.layout, progress.consistency) != (layout, consistency):
+            raise CorruptFileError(
+                f"{paths[-1]} has {progress.layout} and consistency={progress.consistency}, "
+                f"expected {layout} and consistency={consistency}"
+            )
+        judge.position = progress.position
+        judge._held_records = np.frombuffer(progress.held_records, RECORD_DTYPE)
+        judge._classifier.mixed_count = progress.mixed_count
+        judge._classifier.mixed_bytes = progress.mixed_bytes
+        return judge
+
+    @property
+    def history_lost(self) -> bool:
+        return bool(self._state.heap[h.IS_HISTORY_LOST])
+
+    @property
+    def counts(self) -> JudgeCounts:
+        counts = self._state.compute_counts()
+        counts.reads_mixed = self._classifier.mixed_count
+        return counts
+
+    def set_merge_executor(self, executor: Executor) -> None:
+        """Merge the block index's large runs there, so that no call has to wait for a step."""
+        self._state.blocks.executor = executor
+
+    def apply(self, records: RecordArray) -> list[Event]:
+        """Apply the records at `position`. A record takes effect once its payload is complete."""
+        position = self.position - len(self._held_records)
+        if len(self._held_records):
+            records = np.concatenate((self._held_records, records))
+        records = np.require(records, RECORD_DTYPE, ["C", "A"])
+        end = _find_complete_end(records)
+        events: list[Event] = []
+        start = 0
+        while start < end:
+            start += self._apply_batch(records[start:end], position + start, events)
+            self._state.flush_tombstones()
+            self._state.compact_indexes()
+        self._held_records = records[end:].copy()
+        self.position = position + len(records)
+        return events
+
+    def skip_gap(self, resume_position: int) -> None:
+        """Continue after records that are lost. No ordering violation is reported afterwards."""
+        if resume_position < self.position:
+            raise ValueError(
+                f"resume_position={resume_position} is before position={self.position}"
+            )
+        self._state.heap[h.IS_HISTORY_LOST] = 1
+        self._held_records = self._held_records[:0]
+        # The outcomes of open operations may be in the gap.
+        for writer in self.get_unsettled_writers().tolist():
+            record = make_control_record(RecordKind.WRITER_CLOSED, content=writer)
+            self._apply_batch(record, self.position, [])
+        self.position = resume_position
+
+    def get_block_states(self, addresses: Int64Array) -> BlockStates:
+        """Return the states in the order of `addresses`."""
+        addresses = np.array(addresses, np.int64)
+        parts = []
+        for start in range(0, len(addresses), _BATCH_SIZE):
+            states = self._state.query_blocks(addresses[start : start + _BATCH_SIZE])
+            parts.append(_sort_stamps(states))
+        return parts[0] if len(parts) == 1 else concatenate_states(parts)
+
+    def scan(
+        self,
+        starts: Int64Array,
+        ends: Int64Array,
+        changed_since: int = 0,
+        limit: int = DEFAULT_SCAN_LIMIT,
+    ) -> BlockStates:
+        """Return the first `limit` written blocks with a changed position >= `changed_since`.
+
+        Only the sorted, disjoint extents `[starts[i], ends[i])` are searched.
+        """
+        return self.get_block_states(self.scan_addresses(starts, ends, changed_since, limit))
+
+    def scan_addresses(
+        self, starts: Int64Array, ends: Int64Array, changed_since: int, limit: int
+    ) -> Int64Array:
+        """Like `scan`, without the states."""
+        self._state.flush_blocks()
+        self._state.compact_indexes()
+        minimum = min(max(changed_since, 0), self.position + 1) << cache.FLAG_BITS
+        return self._state.blocks.scan_keys(starts, ends, minimum, limit)
+
+    def find_scan_end(self, start: int, block_count: int) -> int:
+        """Return an address above `start`, with roughly `block_count` written blocks between."""
+        return self._state.blocks.find_scan_end(start, block_count)
+
+    def get_unsettled_writers(self) -> Int64Array:
+        """Return the writers with an open operation or an unknown write without a fence."""
+        heap, nodes = self._state.heap, self._state.get_writer_nodes()
+        has_open = heap[nodes + h.OPEN_LIST + h.NEXT] != nodes + h.OPEN_LIST
+        has_unknown = heap[nodes + h.UNKNOWN_LIST + h.NEXT] != nodes + h.UNKNOWN_LIST
+        writers: Int64Array = heap[nodes[has_open | has_unknown] + h.KEY]
+        return writers
+
+    def get_writer_sequences(self) -> tuple[Int64Array, Int64Array]:
+        """Return the writers that have records, in ascending order, and their last sequences."""
+        heap, nodes = self._state.heap, self._state.get_writer_nodes()
+        nodes = nodes[heap[nodes + h.LAST_SEQUENCE] | heap[nodes + h.LAST_NUMBER] != 0]
+        return heap[nodes + h.KEY], heap[nodes + h.LAST_SEQUENCE]
+
+    def write_checkpoint(self) -> list[Path]:
+        """Return immutable files that stay valid until the next call. The last is the manifest."""
+        progress = checkpoint.Progress(
+            layout=self.layout,
+            consistency=self.consistency,
+            position=self.position,
+            held_records=self._held_records.tobytes(),
+            mixed_count=self._classifier.mixed_count,
+            mixed_bytes=self._classifier.mixed_bytes,
+        )
+        return checkpoint.write_checkpoint(self._state, progress)
+
+    def _apply_batch(self, records: RecordArray, position: int, events: list[Event]) -> int:
+        """Apply a prefix of `records`, and return its length."""
+        state = self._state
+        words = batch.view_words(records[:_BATCH_SIZE])
+        record_count, block_count = batch.collect_blocks(words, self._batch)
+        if record_count == 0:
+            record_count = prefill.count_leading_prefills(records[:_BATCH_SIZE])
+            self._apply_prefills(records[:record_count], position, events)
+            return record_count
+        state.load_blocks(self._batch[batch.ADDRESSES :][:block_count], self._batch[batch.SLOTS :])
+        state.reserve_nodes(record_count, block_count)
+        words = words[:record_count]
+        cursor = np.zeros(dispatch.CURSOR_SIZE, np.int64)
+        while reason := dispatch.apply_records(
+            state.heap, state.slots, state.dirty, words, self._batch, position, cursor
+        ):
+            event = self._handle_stop(reason, records, cursor)
+            if event is not None:
+                events.append(event)
+        return record_count
+
+    def _handle_stop(self, reason: int, records: RecordArray, cursor: Int64Array) -> Event | None:
+        state, index = self._state, cursor.item(dispatch.RECORD_INDEX)
+        address, content, operation, _, _, kind, flags = records[index].item()
+        cursor[dispatch.IS_HANDLED] = 1
+        if reason == dispatch.NOTE:
+            return Note(state.heap.item(h.NOW), _get_payload(records, index) or b"")
+        state.flush_tombstones()
+        address += cursor.item(dispatch.BLOCK_OFFSET)
+        subject = Subject(cursor.item(dispatch.STOPPED_BLOCK), address, operation, content)
+        if reason == dispatch.ILLEGAL_READ:
+            return self._classifier.classify_illegal_read(subject)
+        if reason == dispatch.INVALID_READ:
+            data = _get_payload(records, index) if flags & FLAG_HAS_PAYLOAD else None
+            is_whole = data is not None and len(data) == self.layout.block_size
+            return self._classifier.classify_invalid_read(subject, data if is_whole else None)
+        if reason == dispatch.ILLEGAL_OUTCOME:
+            is_refusal = kind == RecordKind.WRITE_REFUSED
+            return self._classifier.classify_illegal_outcome(subject, is_refusal)
+        tombstone = state.outcomes.find_tombstone(address, operation)
+        if tombstone is not None and tombstone.flags & h.OUTCOME_MASK == h.UNKNOWN:
+            row = np.array((address, operation, *tombstone))
+            versions.restore_version(state.heap, subject.block, row)
+            cursor[dispatch.IS_HANDLED] = 0
+        return None
+
+    def _apply_prefills(self, records: RecordArray, position: int, events: list[Event]) -> None:
+        state = self._state
+        used = prefill.find_used_blocks(state, records)
+        if len(used) and len(records) > 1:
+            for index in range(len(records)):
+                self._apply_prefills(records[index : index + 1], position + index, events)
+            return
+        # For a block that is already in use, the prefill is an ordinary write.
+        steps = [(RecordKind.WRITE_INTENT, state.prefill_begun)]
+        if records["kind"][0] == RecordKind.PREFILL_ACKNOWLEDGED:
+            steps.append((RecordKind.WRITE_ACKNOWLEDGED, state.prefill_acknowledged))
+        for kind, extents in steps:
+            for address in used[~extents.contains(used)].tolist():
+                record = np.array([(address, 0, PREFILL_STAMP, 0, 1, kind, 0)], RECORD_DTYPE)
+                self._apply_batch(record, position, events)
+        prefill.add_extents(state, records)
+
+
+def _find_complete_end(records: RecordArray) -> int:
+    """Return the length of `records` without a last record whose payload is incomplete."""
+    owner = len(records) - 1
+    if owner >= 0 and records["kind"][owner] == RecordKind.PAYLOAD:
+        owners = np.flatnonzero(records["kind"] != RecordKind.PAYLOAD)
+        owner = int(owners[-1]) if len(owners) else -1
+    if owner < 0:
+        return len(records)
+    if records["kind"][owner] != RecordKind.NOTE and not records["flags"][owner] & FLAG_HAS_PAYLOAD:
+        return len(records)
+    available_bytes = (len(records) - owner - 2) * PAYLOAD_BYTES_PER_RECORD
+    is_complete = available_bytes >= 0 and available_bytes >= records["address"][owner + 1]
+    return len(records) if is_complete else owner
+
+
+def _get_payload(records: RecordArray, owner: int) -> bytes | None:
+    has_payload = owner + 1 < len(records) and records["kind"][owner + 1] == RecordKind.PAYLOAD
+    return decode_payload(records, owner) if has_payload else None
+
+
+def _sort_stamps(states: BlockStates) -> BlockStates:
+    lengths = np.diff(states.offsets)
+    if (lengths > 1).any():
+        blocks = np.repeat(np.arange(len(lengths)), lengths)
+        selected = np.flatnonzero(lengths[blocks] > 1)
+        stamps = states.stamps[selected]
+        states.stamps[selected] = stamps[np.lexsort((stamps, blocks[selected]))]
+    return states

@@ -1,0 +1,236 @@
+"""Turn the cases at which the kernel stops into classified, deduplicated violations."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from stamphunt.judge.results import DEFECT_KINDS, Violation
+from stamphunt.judge.rule import heap as h
+from stamphunt.judge.rule.state import JudgeState
+from stamphunt.judge.rule.versions import has_tombstone
+from stamphunt.model.content import (
+    PREFILL_STAMP,
+    SECTOR_SIZE,
+    ZEROS,
+    Defect,
+    get_defect,
+    split_stamp,
+)
+from stamphunt.model.findings import FindingKind
+from stamphunt.model.layout import Layout
+from stamphunt.stamp.blocks import generate_block, is_mix_of
+
+MAX_EXPECTED_STAMPS = 256
+_MAX_MIXED_BYTES = 4 << 20
+_STAMP_OFFSET = 24  # in a sector; the bytes before it depend only on the location
+
+
+class Subject(NamedTuple):
+    """One block of the record at which the kernel stopped."""
+
+    block: int  # node
+    address: int
+    operation: int
+    content: int
+
+
+class Classifier:
+    def __init__(self, layout: Layout, state: JudgeState) -> None:
+        self._layout = layout
+        self._state = state
+        self.mixed_count = 0
+        # Recent legal mixes by content ID, because clients journal equal bytes only once.
+        self.mixed_bytes: dict[int, bytes] = {}
+
+    def classify_illegal_read(self, subject: Subject) -> Violation | None:
+        read = self._find_read(subject)
+        kind, witness = self._classify_version(subject, read)
+        if kind is None or not self._is_new(subject.address, kind, subject.content):
+            return None
+        violation = self._create_violation(subject, kind, subject.content, read)
+        if witness is None:
+            witness = self._find_overwriting_stamp(subject.address, violation)
+        violation.witness = witness
+        return violation
+
+    def classify_invalid_read(self, subject: Subject, data: bytes | None) -> Violation | None:
+        read = self._find_read(subject)
+        defect = get_defect(subject.content)
+        if not self._state.heap[h.IS_LINEARIZABLE] and defect in (Defect.TORN, Defect.CORRUPT):
+            data = data or self.mixed_bytes.get(subject.content)
+            if self._may_be_legal_mix(subject, read, data):
+                self.mixed_count += read != 0
+                self._remember_mix(subject.content, data)
+                return None
+        if not self._is_new(subject.address, DEFECT_KINDS[defect], subject.content):
+            return None
+        violation = self._create_violation(subject, DEFECT_KINDS[defect], subject.content, read)
+        violation.reader, violation.found_bytes = subject.operation, data
+        return violation
+
+    def classify_illegal_outcome(self, subject: Subject, is_refusal: bool) -> Violation | None:
+        heap, stamp = self._state.heap, subject.operation
+        if heap[h.IS_HISTORY_LOST]:
+            return None
+        kind, content = FindingKind.REFUSED_WRITE_APPLIED, stamp
+        if not is_refusal:
+            version = h.look_up_node(heap, stamp, subject.address)
+            kind, content = FindingKind.LOST_WRITE, heap.item(version + h.SUCCESSOR)
+        if not self._is_new(subject.address, kind, content):
+            return None
+        violation = self._create_violation(subject, kind, content, read=0)
+        violation.witness = stamp
+        if is_refusal:
+            others = {*violation.expected, *self._get_replaced_stamps(subject)} - {stamp}
+            violation.expected = sorted(others)[:MAX_EXPECTED_STAMPS]
+        else:
+            violation.expected = [stamp]
+        return violation
+
+    def _find_read(self, subject: Subject) -> int:
+        return h.look_up_node(self._state.heap, ~subject.operation, subject.address)
+
+    def _is_new(self, address: int, kind: FindingKind, content: int) -> bool:
+        return self._state.outcomes.add_finding(address, kind, content)
+
+    def _get_legal_stamps(self, address: int, read: int) -> list[int]:
+        return self._state.export_states(np.array([address]), read).get_stamps(0)
+
+    def _create_violation(
+        self, subject: Subject, kind: FindingKind, content: int, read: int
+    ) -> Violation:
+        heap = self._state.heap
+        return Violation(
+            position=heap.item(h.NOW),
+            address=subject.address,
+            kind=kind,
+            content=content,
+            expected=sorted(self._get_legal_stamps(subject.address, read)[:MAX_EXPECTED_STAMPS]),
+            reader=subject.operation if read else 0,
+            read_begin=heap.item(read + h.BEGIN) if read else -1,
+        )
+
+    def _find_version(self, address: int, stamp: int) -> tuple[int, int, int] | None:
+        """Return (node, flags, successor). The node is 0 if the version is retired."""
+        heap = self._state.heap
+        node = h.look_up_node(heap, stamp, address)
+        if node:
+            flags, successor = heap.item(node + h.FLAGS), heap.item(node + h.SUCCESSOR)
+            if not flags & h.RETIRED:
+                return node, flags, successor
+            # Whether a retired version is still in the heap depends on evictions.
+            return (0, flags, successor) if has_tombstone(flags) else None
+        tombstone = self._state.outcomes.find_tombstone(address, stamp)
+        return None if tombstone is None else (0, tombstone.flags, tombstone.successor)
+
+    def _classify_version(
+        self, subject: Subject, read: int
+    ) -> tuple[FindingKind | None, int | None]:
+        """Return the kind, or None if it is reported already, and the witness if it is known."""
+        heap, stamp = self._state.heap, subject.content
+        found = self._find_version(subject.address, stamp)
+        if found is None:
+            if self._may_have_been_issued(subject):
+                return FindingKind.LOST_WRITE, None
+            return FindingKind.FOREIGN_BLOCK, 0
+        node, flags, successor = found
+        if flags & h.OUTCOME_MASK == h.REFUSED:
+            return FindingKind.REFUSED_WRITE_APPLIED, stamp
+        if flags & (h.FENCED | h.OBSERVED) == h.FENCED:
+            return FindingKind.LATE_WRITE, None
+
+        # The write is lost if an acknowledged write is among its successors.
+        begin, floor = heap[read + h.BEGIN], heap[read + h.READ_FLOOR]
+        witness = successor
+        visited = {stamp}
+        while successor not in visited:
+            if heap[node + h.APPLIED] < floor if node else not flags & h.REVERTIBLE:
+                return FindingKind.LOST_WRITE, None
+            if node and heap[node + h.EXPIRY] >= begin:
+                break
+            stamp = successor
+            visited.add(stamp)
+            found = self._find_version(subject.address, stamp)
+            if found is None:
+                return FindingKind.LOST_WRITE, None
+            node, flags, successor = found
+            if flags & h.OUTCOME_MASK == h.REFUSED:
+                return None, None  # the content is right, and the refused write was reported
+            is_acknowledged = flags & h.OUTCOME_MASK == h.ACKNOWLEDGED
+            if is_acknowledged and (not node or heap[node + h.ACKNOWLEDGED_AT] < begin):
+                return FindingKind.LOST_WRITE, stamp
+        return FindingKind.REVERTED_WRITE, witness
+
+    def _may_have_been_issued(self, subject: Subject) -> bool:
+        heap = self._state.heap
+        if subject.content == ZEROS:
+            return True
+        if subject.content == PREFILL_STAMP and self._state.prefill_begun:
+            return bool(self._state.prefill_begun.contains(np.array([subject.address]))[0])
+        writer_id, sequence = split_stamp(subject.content)
+        writer = h.look_up_node(heap, writer_id, h.WRITER_ADDRESS)
+        is_written = heap[subject.block + h.CHANGED] != h.BEFORE_ALL
+        return bool(is_written and writer and sequence <= heap[writer + h.LAST_SEQUENCE])
+
+    def _find_overwriting_stamp(self, address: int, violation: Violation) -> int:
+        """Return the expected stamp with the latest intent among those applied before the read."""
+        heap = self._state.heap
+        nodes = [h.look_up_node(heap, stamp, address) for stamp in violation.expected]
+        ranks = [
+            (
+                heap[node + h.APPLIED] < violation.read_begin,
+                heap[node + h.FLAGS] & h.OUTCOME_MASK == h.ACKNOWLEDGED,
+                heap.item(node + h.BEGIN),
+                heap.item(node + h.KEY),
+            )
+            for node in nodes
+        ]
+        return max(ranks)[-1] if ranks else 0
+
+    def _get_replaced_stamps(self, subject: Subject) -> list[int]:
+        """Return the versions that expired because a read returned the subject's write."""
+        heap, stamps = self._state.heap, []
+        sentinel = subject.block + h.APPLIED_LIST
+        link = heap[sentinel + h.NEXT]
+        while link != sentinel:
+            version = link - h.BLOCK_LINK
+            if heap[version + h.SUCCESSOR] == subject.operation:
+                stamps.append(heap.item(version + h.KEY))
+            link = heap[link + h.NEXT]
+        return stamps
+
+    def _may_be_legal_mix(self, subject: Subject, read: int, data: bytes | None) -> bool:
+        heap, block = self._state.heap, subject.block
+        if heap[h.IS_HISTORY_LOST]:
+            return data is None or self._has_valid_locations(subject.address, data)
+        if read:
+            has_changed = heap[block + h.LAST_WRITE_END] > heap[read + h.BEGIN]
+        else:
+            abandoned = self._state.outcomes.find_tombstone(subject.address, ~subject.operation)
+            has_changed = heap[block + h.CHANGED] >= (abandoned.last_begin if abandoned else 0)
+        if not (has_changed or heap[block + h.OPEN_COUNT] or heap[block + h.UNKNOWN_COUNT]):
+            return False
+        if data is None:
+            return True
+        if has_changed and not read:  # the versions that were legal may be retired
+            return self._has_valid_locations(subject.address, data)
+        stamps = self._get_legal_stamps(subject.address, read)
+        if get_defect(subject.content) == Defect.TORN:
+            # Among thousands of stamps some byte matches by chance, so compare whole sectors.
+            found = np.frombuffer(data, "<i8")[_STAMP_OFFSET // 8 :: SECTOR_SIZE // 8]
+            return set(found.tolist()) <= set(stamps)
+        return is_mix_of(self._layout, subject.address, data, stamps)
+
+    def _has_valid_locations(self, address: int, data: bytes) -> bool:
+        """Return whether the bytes that all stamps of the block share are correct or zero."""
+        found, expected = (
+            np.frombuffer(block, np.uint8).reshape(-1, SECTOR_SIZE)[:, :_STAMP_OFFSET]
+            for block in (data, generate_block(self._layout, address, PREFILL_STAMP))
+        )
+        return bool(((found == expected) | (found == 0)).all())
+
+    def _remember_mix(self, content: int, data: bytes | None) -> None:
+        if data is not None:
+            self.mixed_bytes[content] = data
+            if len(self.mixed_bytes) * len(data) > _MAX_MIXED_BYTES:
+                del self.mixed_bytes[next(iter(self.mixed_bytes))]

@@ -1,0 +1,211 @@
+"""Everything that a judge process derives from one shard's log, and its local checkpoints."""
+
+import asyncio
+import os
+import time
+from collections import deque
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, TypeVar, cast
+
+import numpy as np
+
+from stamphunt.judge.content_store import FileStore
+from stamphunt.judge.events import EventLog
+from stamphunt.judge.judge import Judge
+from stamphunt.judge.operation_index.index import OperationIndex
+from stamphunt.judge.operation_index.operations import OperationFinder
+from stamphunt.judge.protocol import Checkpoint, JudgeUnavailableError, StoredFile
+from stamphunt.judge.scheduler import yield_to_requests
+from stamphunt.model.arrays import RecordArray
+from stamphunt.model.histogram import create_histogram
+from stamphunt.model.run import RunSpec
+
+# Requests are served between slices, so a slice bounds their latency. A violation costs as much
+# as hundreds of legal blocks, so the size follows the time that the last slice took.
+_SLICE_SECONDS = 0.001
+_MIN_SLICE_BLOCKS = 256
+_MAX_SLICE_BLOCKS = 8192
+# The judge need not wait while the index writes a run, which takes as long as judging this many.
+_MAX_UNINDEXED_RECORDS = 1 << 19
+
+_Method = TypeVar("_Method", bound=Callable[..., object])
+
+
+def _guard_method(method: _Method) -> _Method:
+    def call_method(judge: "GuardedJudge", *arguments: object, **keywords: object) -> object:
+        if judge.failure is None:
+            try:
+                return method(judge, *arguments, **keywords)
+            except OSError as error:
+                judge.failure = error
+        raise JudgeUnavailableError(repr(judge.failure)) from judge.failure
+
+    return cast(_Method, call_method)
+
+
+class GuardedJudge(Judge):
+    """An OSError leaves a judge inconsistent, whoever called it. It then refuses every call."""
+
+    failure: OSError | None = None
+
+    apply = _guard_method(Judge.apply)
+    skip_gap = _guard_method(Judge.skip_gap)
+    get_block_states = _guard_method(Judge.get_block_states)
+    scan = _guard_method(Judge.scan)
+    write_checkpoint = _guard_method(Judge.write_checkpoint)
+
+
+def restore_judge(
+    spec: RunSpec,
+    checkpoint: Checkpoint,
+    store: FileStore,
+    directory: Path,
+    link: Callable[[Path, Path], None] = os.link,
+    only_address: int | None = None,
+) -> GuardedJudge:
+    """Give the checkpoint's files their names in the empty `directory`, and open them."""
+    paths = [directory / Path(name).name for name, _ in checkpoint.judge_files]
+    for path, (_, file) in zip(paths, checkpoint.judge_files, strict=True):
+        link(store.get_path(file.digest).absolute(), path)
+    judge = GuardedJudge.restore(
+        spec.layout, spec.contract.consistency, directory, paths, only_address=only_address
+    )
+    return cast(GuardedJudge, judge)
+
+
+class ShardState:
+    """The judge and the event log are used on the event loop, and the index on its own thread."""
+
+    def __init__(
+        self,
+        spec: RunSpec,
+        shard: int,
+        store: FileStore,
+        directory: Path,
+        checkpoint: Checkpoint | None,
+    ) -> None:
+        """`store` has the checkpoint's files, except possibly those of the index."""
+        self._run_id = spec.layout.run_id
+        self._shard = shard
+        self._store = store
+        self._merge_path = directory / "operations.merge"
+        self._index_thread = ThreadPoolExecutor(1, f"index-{shard}")
+        self._merge_thread = ThreadPoolExecutor(1, f"merge-{shard}")
+        self._indexing: deque[tuple[int, asyncio.Future[None]]] = deque()  # with first positions
+        self._slice_blocks = _MAX_SLICE_BLOCKS
+        self._checkpoint_lock = asyncio.Lock()
+        self._judge_files = dict(checkpoint.judge_files) if checkpoint else {}
+        self._exported_files: list[StoredFile] = []
+        self.events = EventLog(store, checkpoint.event_files if checkpoint else [])
+        self.index = OperationIndex(
+            spec.layout, store, checkpoint.index_files if checkpoint else []
+        )
+        if checkpoint:
+            self.judge = restore_judge(spec, checkpoint, store, directory)
+            self.lag_histogram = np.array(checkpoint.lag_histogram, np.int64)
+        else:
+            self.judge = GuardedJudge(spec.layout, spec.contract.consistency, directory)
+            self.lag_histogram = create_histogram()
+        self.judge.set_merge_executor(self._merge_thread)
+
+    async def apply_records(self, records: RecordArray) -> None:
+        """The index may run ahead of the judge. It then gets some entries twice after a restart."""
+        position = self.judge.position
+        while self._indexing and (
+            self._indexing[0][1].done() or self._indexing[0][0] < position - _MAX_UNINDEXED_RECORDS
+        ):
+            await self._indexing[0][1]
+            self._indexing.popleft()
+        future = self._run_lookup(self.index.add_records, position, records)
+        self._indexing.append((position, future))
+        totals = np.cumsum(records["count"], dtype=np.int64)
+        start = 0
+        while start < len(records):
+            if start:
+                await yield_to_requests()
+            end = int(totals.searchsorted(totals[start] + self._slice_blocks, "right"))
+            started_at = time.monotonic()
+            self._apply_slice(records[start:end])
+            is_slow = time.monotonic() - started_at > _SLICE_SECONDS
+            size = self._slice_blocks // 2 if is_slow else self._slice_blocks * 5 // 4
+            self._slice_blocks = min(max(size, _MIN_SLICE_BLOCKS), _MAX_SLICE_BLOCKS)
+            start = end
+
+    def create_finder(
+        self, read_records: Callable[[int, int], Awaitable[RecordArray]]
+    ) -> OperationFinder:
+        return OperationFinder(
+            index=self.index,
+            end_position=self.judge.position,
+            read_records=read_records,
+            run_lookup=self._run_lookup,
+        )
+
+    async def merge_index_runs(self) -> None:
+        """The store must have all files of the index. Records and lookups go between the steps."""
+        while await self._run_lookup(self.index.advance_merge, self._merge_path):
+            pass
+
+    async def write_checkpoint(self, is_export: bool = False) -> Checkpoint:
+        """Put the files of the present state into the store.
+
+        The files of an export stay until the next export, and others until `delete_unused_files`.
+        """
+        async with self._checkpoint_lock:
+            paths = self.judge.write_checkpoint()
+            checkpoint = Checkpoint(
+                run_id=self._run_id,
+                shard=self._shard,
+                position=self.judge.position,
+                history_lost=self.judge.history_lost,
+                judge_files=[],
+                event_files=self.events.write_files(),
+                index_files=[],
+                lag_histogram=self.lag_histogram.tolist(),
+            )
+            indexing = list(self._indexing)
+            checkpoint.index_files = await self._run_lookup(self.index.write_files)
+            for _, future in indexing:
+                future.result()  # an index that failed to take records must not be saved
+            for path in paths:
+                file = self._judge_files.get(path.name)
+                file = file or await asyncio.to_thread(self._store.add_link, path)
+                checkpoint.judge_files.append((path.name, file))
+            self._judge_files = dict(checkpoint.judge_files)
+            if is_export:
+                self._exported_files = checkpoint.get_files()
+            return checkpoint
+
+    async def delete_unused_files(self, kept_files: list[StoredFile]) -> None:
+        async with self._checkpoint_lock:
+            # Listing first is safe against files that are added meanwhile.
+            names = await self._run_lookup(os.listdir, self._store.directory)
+            used = [
+                *kept_files,
+                *self._exported_files,
+                *self._judge_files.values(),
+                *(item.file for item in (*self.events.get_sealed_files(), *self.index.files)),
+            ]
+            unused = set(names) - {file.digest for file in used}
+            await asyncio.to_thread(self._store.delete_files, unused)
+
+    async def close(self) -> None:
+        self._index_thread.submit(self.index.close)
+        await asyncio.to_thread(self._index_thread.shutdown)
+        await asyncio.to_thread(self._merge_thread.shutdown)
+
+    def _apply_slice(self, records: RecordArray) -> None:
+        events = self.judge.apply(records)
+        try:
+            self.events.append(events)
+        except OSError as error:
+            self.judge.failure = error  # its position is past events that were not kept
+            raise
+
+    def _run_lookup(self, function: Callable[..., Any], *arguments: object) -> asyncio.Future[Any]:
+        try:
+            return asyncio.wrap_future(self._index_thread.submit(function, *arguments))
+        except RuntimeError as error:
+            raise OSError(f"the index of shard {self._shard} is closed") from error

@@ -1,0 +1,46 @@
+"""Compile or load the judge's kernels, so that forked processes share them."""
+
+import numpy as np
+
+from stamphunt.judge.judge import Judge
+from stamphunt.judge.operation_index import index as lookup
+from stamphunt.model.arrays import RecordArray
+from stamphunt.model.content import FIRST_CLIENT_WRITER, make_stamp
+from stamphunt.model.layout import Layout
+from stamphunt.model.records import RECORD_DTYPE, RecordKind, make_control_record
+
+LAYOUT = Layout(
+    run_id=1,
+    block_size=512,
+    file_count=1,
+    file_blocks=256,
+    prefill_blocks=0,
+    region_blocks=256,
+    shard_count=1,
+)
+
+
+def create_records() -> RecordArray:
+    first, second, read = (make_stamp(FIRST_CLIENT_WRITER, sequence) for sequence in (1, 2, 3))
+    steps = [
+        (RecordKind.WRITE_INTENT, first),
+        (RecordKind.WRITE_FENCED, first),
+        (RecordKind.WRITE_INTENT, second),
+        (RecordKind.WRITE_ACKNOWLEDGED, second),
+        (RecordKind.WRITE_REFUSED, first),
+        (RecordKind.READ_BEGIN, read),
+        (RecordKind.READ_RESULT, read),
+    ]
+    rows = [
+        (0, 0, operation, number, 32, kind, 0) for number, (kind, operation) in enumerate(steps, 1)
+    ]
+    return np.array(rows, RECORD_DTYPE)
+
+
+def load_kernels() -> None:
+    """Judge a short history that calls every kernel with its production types."""
+    judge = Judge(LAYOUT, "linearizable", None)
+    judge.apply(create_records())
+    judge.apply(make_control_record(RecordKind.PREFILL_ACKNOWLEDGED, 128, 256))
+    judge.scan(np.array([0]), np.array([256]))
+    lookup.load_kernels()

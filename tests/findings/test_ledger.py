@@ -1,0 +1,77 @@
+import tracemalloc
+
+import numpy as np
+from msgspec import json, structs
+
+from stamphunt.findings.ledger import BriefFindings, FindingLedger
+from stamphunt.findings.pair_set import PairSet
+from stamphunt.findings.violations import build_finding
+from stamphunt.judge.results import Violation
+from stamphunt.model.findings import Finding, FindingKind, ReplicaEvidence
+from stamphunt.model.scenario import Waiver
+from tests.support.nodes import create_spec
+
+LAYOUT = create_spec([]).layout
+TEMPLATE = build_finding(
+    LAYOUT, Violation(position=1, address=0, kind=FindingKind.LOST_WRITE, content=0, expected=[5])
+)
+
+
+def make_finding(address, kind=FindingKind.LOST_WRITE, server="server-0"):
+    replicas = [ReplicaEvidence(server=server, state="wrong")]
+    return structs.replace(TEMPLATE, address=address, kind=kind, replicas=replicas)
+
+
+def test_pair_set_equals_a_python_set():
+    generator, pairs, expected = np.random.default_rng(1), PairSet(), set()
+    for _ in range(200):
+        addresses, contents = generator.integers(-40, 40, (2, generator.integers(100))) << 8
+        is_new = []
+        for pair in zip(addresses.tolist(), contents.tolist(), strict=True):
+            is_new.append(pair not in expected)
+            expected.add(pair)
+        assert pairs.select_new(addresses, contents).tolist() == is_new
+        assert pairs.add(addresses, contents).tolist() == is_new
+        assert pairs.select_present(addresses, contents).all()
+
+
+def test_millions_of_findings_are_counted_exactly_in_bounded_memory():
+    ledger = FindingLedger(LAYOUT)
+    tracemalloc.start()
+    try:
+        for start in [*range(0, 2_000_000, 100_000), 50_000, 1_950_000]:
+            addresses = np.arange(start, start + 100_000)
+            ledger.add_brief(
+                BriefFindings(FindingKind.CORRUPT_BLOCK, "audit", [], addresses, ~addresses)
+            )
+        resident_bytes = tracemalloc.get_traced_memory()[0]
+    finally:
+        tracemalloc.stop()
+    assert ledger.count == ledger.get_groups()[0].count == 2_050_000
+    assert resident_bytes < 17 << 20
+
+
+def test_stale_read_equals_lost_write_unless_only_one_is_waived():
+    for waivers, count in [([], 1), ([Waiver(kind=FindingKind.STALE_READ, reason="known")], 2)]:
+        ledger = FindingLedger(LAYOUT, waivers)
+        ledger.add_finding(make_finding(1, FindingKind.STALE_READ))
+        ledger.add_finding(make_finding(1))
+        assert (ledger.count, ledger.waived_count) == (count, count - 1)
+        assert ledger.findings[0].waiver == ("known" if waivers else None)
+
+
+def test_frequent_cause_leaves_room_for_a_new_one(tmp_path):
+    ledger = FindingLedger(structs.replace(LAYOUT, block_size=1 << 20))
+    for address in range(500):
+        ledger.add_finding(make_finding(address))
+    assert ledger.count == 500
+    assert len(ledger.findings) * (2 << 20) <= 256 << 20
+    assert ledger.get_detail_capacity(FindingKind.LOST_WRITE, "read", ["server-0"]) == 0
+    assert ledger.get_detail_capacity(FindingKind.LOST_WRITE, "read", []) == 0
+    assert ledger.get_detail_capacity(FindingKind.LOST_WRITE, "read", ["server-1"]) > 0
+    rare = make_finding(500, server="server-1")
+    ledger.add_finding(rare)
+    ledger.write_jsonl(tmp_path / "findings.jsonl")
+    assert (
+        json.Decoder(Finding).decode_lines((tmp_path / "findings.jsonl").read_bytes())[-1] == rare
+    )
