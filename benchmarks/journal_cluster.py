@@ -24,8 +24,8 @@ import numpy as np
 import psutil
 import uvloop
 
-from stamphunt.cluster.cluster_file import COORDINATOR_MACHINE, load_cluster
-from stamphunt.cluster.machine import MachineRun, open_etcd
+from stamphunt.deployment.cluster_file import COORDINATOR_MACHINE, load_cluster
+from stamphunt.deployment.machine import MachineRun, open_etcd
 from stamphunt.journal.catalog import Catalog
 from stamphunt.journal.client import JournalClient
 from stamphunt.journal.node import run_journal

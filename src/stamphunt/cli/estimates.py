@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from stamphunt.cluster.plan import plan_layout
+from stamphunt.deployment.plan import plan_layout
 from stamphunt.model.records import RECORD_SIZE
 from stamphunt.model.scenario import MIB, Contract, Phase, Scenario
 from stamphunt.model.scenario_limits import count_scheduled_faults

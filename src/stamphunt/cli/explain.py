@@ -3,7 +3,7 @@
 from argparse import Namespace
 
 from stamphunt.cli.output import print_json, print_lines
-from stamphunt.cluster.explain import explain_block
+from stamphunt.deployment.explain import explain_block
 from stamphunt.model.explanation import BlockExplanation
 from stamphunt.report.finding_text import format_stamps, list_operations
 

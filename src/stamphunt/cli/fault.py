@@ -3,7 +3,7 @@
 from argparse import Namespace
 
 from stamphunt.cli.output import print_json, print_lines
-from stamphunt.cluster.queries import record_fault
+from stamphunt.deployment.queries import record_fault
 from stamphunt.report.verdict_text import describe_fault
 
 

@@ -6,7 +6,7 @@ from stamphunt.cli.output import print_json, print_lines
 
 
 def start_node(arguments: Namespace) -> int:
-    from stamphunt.cluster.node import run_node
+    from stamphunt.deployment.node import run_node
 
     run_node(
         arguments.cluster, arguments.name, arguments.host_config, arguments.stop_on_end_of_input
@@ -15,14 +15,14 @@ def start_node(arguments: Namespace) -> int:
 
 
 def launch_cluster(arguments: Namespace) -> int:
-    from stamphunt.cluster.launcher import launch_nodes
+    from stamphunt.deployment.launcher import launch_nodes
 
     launch_nodes(arguments.cluster)
     return 0
 
 
 def create_credentials(arguments: Namespace) -> int:
-    from stamphunt.cluster.cluster_file import generate_credentials
+    from stamphunt.deployment.cluster_file import generate_credentials
 
     directory = generate_credentials(arguments.cluster)
     if arguments.json:

@@ -28,7 +28,7 @@ _RUNS_DIRECTORY = Path("stamphunt-runs")
 def start_run(arguments: Namespace) -> int:
     with _suspend_garbage_collection():
         scenario = _get_scenario(arguments)  # imports the adapter
-        from stamphunt.cluster.commands import run_scenario  # slow; input errors come first
+        from stamphunt.deployment.commands import run_scenario  # slow; input errors come first
     directory = arguments.output_directory or (
         _RUNS_DIRECTORY / f"{time.strftime('%Y%m%d-%H%M%S')}-{os.getpid()}"
     )
@@ -47,7 +47,7 @@ def start_run(arguments: Namespace) -> int:
 
 def verify_store(arguments: Namespace) -> int:
     with _suspend_garbage_collection():
-        from stamphunt.cluster.commands import verify_run
+        from stamphunt.deployment.commands import verify_run
 
     directory = arguments.directory
     with show_progress() as on_status:

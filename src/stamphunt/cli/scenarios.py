@@ -86,7 +86,7 @@ def check_scenario(arguments: Namespace) -> int:
 
 def _query_store(scenario: Scenario) -> tuple[int | None, Contract, list[str]]:
     """Return the server count, the contract and warnings. A real store may not be mounted yet."""
-    from stamphunt.cluster.plan import resolve_contract
+    from stamphunt.deployment.plan import resolve_contract
     from stamphunt.targets.registry import load_adapter
 
     try:

@@ -3,7 +3,7 @@
 from argparse import Namespace
 
 from stamphunt.cli.output import print_json, print_lines
-from stamphunt.cluster.status_query import read_status
+from stamphunt.deployment.status_query import read_status
 from stamphunt.model.verdict import EXIT_CODES
 from stamphunt.report.verdict_text import describe_progress, describe_verdict
 

@@ -11,7 +11,7 @@ import numpy as np
 from stamphunt.archive.export import ShardExporter
 from stamphunt.archive.jsonl import check_history_file
 from stamphunt.cli.decode_kernel import measure_range
-from stamphunt.cluster.warmup import load_all_kernels
+from stamphunt.deployment.warmup import load_all_kernels
 from stamphunt.findings.pair_set import PairSet
 from stamphunt.judge.warmup import LAYOUT, create_records
 

@@ -5,8 +5,8 @@ from collections.abc import Sequence
 from importlib.metadata import version
 
 from stamphunt.audit.auditor import AuditProgress
-from stamphunt.cluster.decision import has_effect
-from stamphunt.cluster.state import CoordinatorState
+from stamphunt.coordinator.state import CoordinatorState
+from stamphunt.coordinator.verdict import has_effect
 from stamphunt.judge.client import ShardStatus
 from stamphunt.model.histogram import create_histogram, get_percentile_ms
 from stamphunt.model.run import RunSpec

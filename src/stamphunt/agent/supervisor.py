@@ -8,9 +8,9 @@ from dataclasses import dataclass, field
 
 import psutil
 
-from stamphunt.cluster.processes import Process
-from stamphunt.cluster.protocol import CpuUsage, Crash
-from stamphunt.cluster.spawner import Event, Exited, Failed, Ready, Signal, Spawner, Start, Started
+from stamphunt.agent.processes import Process
+from stamphunt.agent.protocol import CpuUsage, Crash
+from stamphunt.agent.spawner import Event, Exited, Failed, Ready, Signal, Spawner, Start, Started
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.store import ABSENT
 from stamphunt.model.content import WRITER_LIMIT

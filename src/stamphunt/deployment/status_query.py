@@ -2,9 +2,9 @@
 
 from pathlib import Path
 
-from stamphunt.cluster.run_directory import get_running_pid, read_verdict
 from stamphunt.model.output_files import VERDICT_FILE
 from stamphunt.model.verdict import Verdict
+from stamphunt.runtime.run_directory import get_running_pid, read_verdict
 
 NOT_RUNNING_REASON = "the run stopped before its verdict; continue it with `stamphunt run --resume`"
 
@@ -19,7 +19,7 @@ def mark_as_stopped(status: Verdict) -> Verdict:
 def read_status(location: Path) -> Verdict:
     """`location` is a run's output directory, or a cluster file."""
     if location.is_file():
-        from stamphunt.cluster.queries import read_cluster_status
+        from stamphunt.deployment.queries import read_cluster_status
 
         return read_cluster_status(location)
     is_running = get_running_pid(location) is not None

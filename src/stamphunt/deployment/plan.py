@@ -7,9 +7,9 @@ from collections import Counter
 
 from msgspec import structs
 
-from stamphunt.cluster.cluster_file import Cluster
-from stamphunt.cluster.processes import get_machine_index, list_processes
-from stamphunt.cluster.protocol import MAX_UNNOTICED_OUTAGE_SECONDS
+from stamphunt.agent.processes import get_machine_index, list_processes
+from stamphunt.agent.protocol import MAX_UNNOTICED_OUTAGE_SECONDS
+from stamphunt.deployment.cluster_file import Cluster
 from stamphunt.faults.validation import use_real_disk_faults
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.layout import Layout

@@ -1,9 +1,9 @@
 import pytest
 
 from benchmarks.support.scenarios import format_scenario
-from stamphunt.cluster.cluster_file import generate_credentials, load_cluster
-from stamphunt.cluster.launcher import build_launch_command
-from stamphunt.cluster.plan import plan_run
+from stamphunt.deployment.cluster_file import generate_credentials, load_cluster
+from stamphunt.deployment.launcher import build_launch_command
+from stamphunt.deployment.plan import plan_run
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.scenario import Scenario
 

@@ -4,9 +4,9 @@ import asyncio
 import contextlib
 from typing import NoReturn
 
-from stamphunt.cluster import protocol
-from stamphunt.cluster.processes import Process, get_machine_index, list_processes
-from stamphunt.cluster.protocol import AgentReport, CpuUsage
+from stamphunt.agent import protocol
+from stamphunt.agent.processes import Process, get_machine_index, list_processes
+from stamphunt.agent.protocol import AgentReport, CpuUsage
 from stamphunt.faults.timeline import Timeline
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.roles import Role

@@ -10,13 +10,13 @@ from typing import NoReturn
 
 import uvloop
 
+from stamphunt.agent.processes import Process
+from stamphunt.agent.spawner import Event, Failed, Ready, Start
 from stamphunt.audit.expected import serve_expected_trees
 from stamphunt.audit.readback import serve_readback
 from stamphunt.audit.scanner import serve_scanner
-from stamphunt.cluster.coordinator import Coordinator
-from stamphunt.cluster.machine import MachineRun
-from stamphunt.cluster.processes import Process
-from stamphunt.cluster.spawner import Event, Failed, Ready, Start
+from stamphunt.coordinator.coordinator import Coordinator
+from stamphunt.deployment.machine import MachineRun
 from stamphunt.faults.validation import needs_volatile_disk
 from stamphunt.journal.node import run_journal
 from stamphunt.judge.service import JudgeService

@@ -6,16 +6,16 @@ import logging
 from collections.abc import AsyncIterator, Coroutine
 from typing import Any, Literal
 
+from stamphunt.agent import protocol
 from stamphunt.archive.saved import save_history
 from stamphunt.audit.auditor import Auditor
 from stamphunt.audit.investigator import Investigator
-from stamphunt.cluster import protocol
-from stamphunt.cluster.monitor import MachineMonitor
-from stamphunt.cluster.placement_watch import wait_for_placement_change
-from stamphunt.cluster.publisher import Publisher
-from stamphunt.cluster.state import CoordinatorState, load_state, save_state
-from stamphunt.cluster.watchdog import CheckerUnavailableError, HistoryWatch
-from stamphunt.cluster.writers import WriterReaper
+from stamphunt.coordinator.monitor import MachineMonitor
+from stamphunt.coordinator.placement_watch import wait_for_placement_change
+from stamphunt.coordinator.publisher import Publisher
+from stamphunt.coordinator.state import CoordinatorState, load_state, save_state
+from stamphunt.coordinator.watchdog import CheckerUnavailableError, HistoryWatch
+from stamphunt.coordinator.writers import WriterReaper
 from stamphunt.faults.injector import FaultInjector
 from stamphunt.faults.timeline import Timeline
 from stamphunt.findings.collector import FindingCollector

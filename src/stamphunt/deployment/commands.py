@@ -7,14 +7,13 @@ import socket
 from collections.abc import Callable
 from pathlib import Path
 
-from stamphunt.cluster import run_directory as files
-from stamphunt.cluster.agent import run_agent
-from stamphunt.cluster.announcement import announce_run, read_current_run
-from stamphunt.cluster.cluster_file import Cluster, load_cluster
-from stamphunt.cluster.machine import MachineRun
-from stamphunt.cluster.plan import assign_local_endpoints, plan_run
-from stamphunt.cluster.status import create_verdict
-from stamphunt.cluster.status_query import mark_as_stopped
+from stamphunt.coordinator.status import create_verdict
+from stamphunt.deployment.announcement import announce_run, read_current_run
+from stamphunt.deployment.cluster_file import Cluster, load_cluster
+from stamphunt.deployment.machine import MachineRun
+from stamphunt.deployment.machine_agent import run_agent
+from stamphunt.deployment.plan import assign_local_endpoints, plan_run
+from stamphunt.deployment.status_query import mark_as_stopped
 from stamphunt.faults.environment import enter_fault_namespaces
 from stamphunt.faults.host_config import HostConfig, load_host_config
 from stamphunt.faults.validation import check_faults
@@ -34,6 +33,7 @@ from stamphunt.model.scenario import Scenario
 from stamphunt.model.stored_json import read_json
 from stamphunt.model.verdict import Verdict
 from stamphunt.report.files import write_reports
+from stamphunt.runtime import run_directory as files
 from stamphunt.targets.registry import load_adapter
 
 _STATUS_INTERVAL_SECONDS = 0.25

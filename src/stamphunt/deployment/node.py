@@ -10,21 +10,21 @@ import sys
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 
-from stamphunt.cluster import protocol
-from stamphunt.cluster.agent import STOP_SIGNALS, run_agent
-from stamphunt.cluster.announcement import Announcement, Announcer
-from stamphunt.cluster.cluster_file import Cluster, load_cluster
-from stamphunt.cluster.entry_points import start_listening
-from stamphunt.cluster.machine import MachineRun
-from stamphunt.cluster.run_directory import lock_run_directory
-from stamphunt.cluster.spawner import set_parent_death_signal
-from stamphunt.cluster.warmup import load_all_kernels
+from stamphunt.agent import protocol
+from stamphunt.agent.spawner import set_parent_death_signal
+from stamphunt.deployment.announcement import Announcement, Announcer
+from stamphunt.deployment.cluster_file import Cluster, load_cluster
+from stamphunt.deployment.entry_points import start_listening
+from stamphunt.deployment.machine import MachineRun
+from stamphunt.deployment.machine_agent import STOP_SIGNALS, run_agent
+from stamphunt.deployment.warmup import load_all_kernels
 from stamphunt.faults.host_config import HostConfig, load_host_config
 from stamphunt.faults.validation import check_faults
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.roles import ROLES
 from stamphunt.model.run import RunSpec
 from stamphunt.runtime.disk import Disk
+from stamphunt.runtime.run_directory import lock_run_directory
 from stamphunt.targets.registry import load_adapter
 
 logger = logging.getLogger(__name__)

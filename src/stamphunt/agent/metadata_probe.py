@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import time
 
-from stamphunt.cluster.protocol import Crash
+from stamphunt.agent.protocol import Crash
 from stamphunt.metadata.store import MetadataStore, MetadataUnavailableError
 
 _INTERVAL_SECONDS = 0.5

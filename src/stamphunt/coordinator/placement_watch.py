@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 
 from xxhash import xxh3_128_hexdigest
 
-from stamphunt.cluster.state import CoordinatorState, save_state
+from stamphunt.coordinator.state import CoordinatorState, save_state
 from stamphunt.model.placement import Placement
 from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.codec import ENCODER

@@ -8,7 +8,7 @@ import time
 from collections.abc import Collection
 from pathlib import Path
 
-from stamphunt.cluster.cluster_file import Cluster, Machine, load_cluster
+from stamphunt.deployment.cluster_file import Cluster, Machine, load_cluster
 from stamphunt.model.errors import ConfigurationError
 
 _RESTART_INTERVAL_SECONDS = 5.0

@@ -3,7 +3,7 @@ import contextlib
 import pytest
 from msgspec import structs
 
-from stamphunt.cluster.machine import MachineRun
+from stamphunt.deployment.machine import MachineRun
 from stamphunt.runtime.disk import Disk
 from stamphunt.transport.method import Method, RpcError
 from tests.support.nodes import CREDENTIALS, create_spec

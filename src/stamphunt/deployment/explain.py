@@ -3,11 +3,11 @@
 from pathlib import Path
 
 from stamphunt.archive.saved import explain_saved_block, resolve_address
-from stamphunt.cluster.queries import locate_live_run, query_run
-from stamphunt.cluster.run_directory import read_spec
+from stamphunt.deployment.queries import locate_live_run, query_run
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge.client import HistoryClient
 from stamphunt.model.explanation import BlockExplanation
+from stamphunt.runtime.run_directory import read_spec
 
 
 def explain_block(location: Path, file: str, block: int) -> BlockExplanation:

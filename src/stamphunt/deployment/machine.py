@@ -4,7 +4,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from stamphunt.cluster.cluster_file import Cluster
+from stamphunt.deployment.cluster_file import Cluster
 from stamphunt.metadata.remote import RemoteStore
 from stamphunt.metadata.store import MetadataStore
 from stamphunt.model.run import METADATA_PROCESS, RunSpec

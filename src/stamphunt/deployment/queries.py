@@ -7,12 +7,11 @@ from typing import TypeVar
 
 from msgspec import msgpack
 
-from stamphunt.cluster import protocol
-from stamphunt.cluster.announcement import read_current_run
-from stamphunt.cluster.cluster_file import load_cluster
-from stamphunt.cluster.machine import MachineRun
-from stamphunt.cluster.run_directory import get_running_pid, read_spec
-from stamphunt.cluster.status_query import mark_as_stopped
+from stamphunt.agent import protocol
+from stamphunt.deployment.announcement import read_current_run
+from stamphunt.deployment.cluster_file import load_cluster
+from stamphunt.deployment.machine import MachineRun
+from stamphunt.deployment.status_query import mark_as_stopped
 from stamphunt.faults.environment import join_network_namespace
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.model.errors import ConfigurationError
@@ -22,6 +21,7 @@ from stamphunt.model.timeline import FaultEvent
 from stamphunt.model.verdict import Verdict
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import Disk
+from stamphunt.runtime.run_directory import get_running_pid, read_spec
 from stamphunt.transport.credentials import TOKEN_FILE, Credentials
 from stamphunt.transport.method import RemoteError, RpcError
 

@@ -7,9 +7,17 @@ from dataclasses import dataclass, field
 
 from msgspec import json, msgpack, structs
 
+from stamphunt.agent.protocol import STATUS_KEY, CpuUsage
 from stamphunt.audit.auditor import Auditor, AuditProgress
-from stamphunt.cluster import run_directory as files
-from stamphunt.cluster.decision import (
+from stamphunt.coordinator.monitor import MachineMonitor
+from stamphunt.coordinator.state import CoordinatorState, save_state
+from stamphunt.coordinator.status import (
+    compute_counts,
+    compute_coverage,
+    compute_timings,
+    create_verdict,
+)
+from stamphunt.coordinator.verdict import (
     Evidence,
     decide_verdict,
     describe_paused_load,
@@ -17,16 +25,7 @@ from stamphunt.cluster.decision import (
     describe_weak_settings,
     has_effect,
 )
-from stamphunt.cluster.monitor import MachineMonitor
-from stamphunt.cluster.protocol import STATUS_KEY, CpuUsage
-from stamphunt.cluster.state import CoordinatorState, save_state
-from stamphunt.cluster.status import (
-    compute_counts,
-    compute_coverage,
-    compute_timings,
-    create_verdict,
-)
-from stamphunt.cluster.watchdog import HistoryWatch
+from stamphunt.coordinator.watchdog import HistoryWatch
 from stamphunt.faults.timeline import Timeline
 from stamphunt.findings.ledger import FindingLedger
 from stamphunt.metadata.retry import retry_until_available
@@ -40,6 +39,7 @@ from stamphunt.model.output_files import (
     VERIFY_DIRECTORY,
 )
 from stamphunt.model.verdict import Sample, Verdict
+from stamphunt.runtime import run_directory as files
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import replace_file
 from stamphunt.targets.registry import load_adapter

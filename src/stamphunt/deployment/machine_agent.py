@@ -12,14 +12,14 @@ from typing import Any
 
 import uvloop
 
-from stamphunt.cluster import protocol
-from stamphunt.cluster.entry_points import configure_logging, run_process, start_listening
-from stamphunt.cluster.machine import MachineRun
-from stamphunt.cluster.metadata_probe import MetadataProbe
-from stamphunt.cluster.processes import Process, get_machine_index, list_processes
-from stamphunt.cluster.spawner import Spawner
-from stamphunt.cluster.supervisor import Supervisor
-from stamphunt.cluster.warmup import load_all_kernels
+from stamphunt.agent import protocol
+from stamphunt.agent.metadata_probe import MetadataProbe
+from stamphunt.agent.processes import Process, get_machine_index, list_processes
+from stamphunt.agent.spawner import Spawner
+from stamphunt.agent.supervisor import Supervisor
+from stamphunt.deployment.entry_points import configure_logging, run_process, start_listening
+from stamphunt.deployment.machine import MachineRun
+from stamphunt.deployment.warmup import load_all_kernels
 from stamphunt.faults.executor import FaultExecutor
 from stamphunt.faults.host_config import HostConfig
 from stamphunt.model.roles import ROLES, Role

@@ -5,7 +5,7 @@ import pytest
 from msgspec import structs
 
 from stamphunt.audit import reporter
-from stamphunt.cluster.decision import (
+from stamphunt.coordinator.verdict import (
     Evidence,
     decide_verdict,
     describe_unconfirmed_faults,

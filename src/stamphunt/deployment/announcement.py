@@ -7,8 +7,8 @@ from typing import TypeVar
 
 from msgspec import Struct, msgpack
 
-from stamphunt.cluster.cluster_file import Cluster
-from stamphunt.cluster.machine import open_etcd
+from stamphunt.deployment.cluster_file import Cluster
+from stamphunt.deployment.machine import open_etcd
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.store import MetadataUnavailableError
 from stamphunt.model.errors import ConfigurationError

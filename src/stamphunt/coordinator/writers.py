@@ -7,7 +7,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from stamphunt.cluster.protocol import SELECT_DEAD_WRITERS
+from stamphunt.agent.protocol import SELECT_DEAD_WRITERS
 from stamphunt.judge.client import HistoryClient
 from stamphunt.model.records import RecordKind, make_control_record
 from stamphunt.model.timeline import FaultView

@@ -1,1 +1,0 @@
-"""Launcher, machine agent and coordinator."""

@@ -1,0 +1,1 @@
+"""Takes a run through its phases, collects the evidence, and decides the verdict."""
