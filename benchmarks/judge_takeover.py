@@ -19,9 +19,9 @@ import uvloop
 
 from benchmarks.history import Load
 from stamphunt.audit import protocol
-from stamphunt.audit.judges import Judges
 from stamphunt.audit.scope import Extents, Scope, Units
-from stamphunt.audit.sources import create_handle
+from stamphunt.audit.worker.judges import Judges
+from stamphunt.audit.worker.sources import create_handle
 from stamphunt.journal.settings import Settings
 from stamphunt.model.histogram import get_percentile_ms
 from stamphunt.model.scenario import CheckerSettings, Scenario, WorkloadSettings

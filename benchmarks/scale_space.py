@@ -33,9 +33,9 @@ from benchmarks.support.simulated_store import (
     SimulatedStore,
 )
 from stamphunt.audit.auditor import Auditor
-from stamphunt.audit.investigator import Investigator
 from stamphunt.audit.scope import Extents
 from stamphunt.audit.warmup import load_kernels
+from stamphunt.audit.worker.investigator import Investigator
 from stamphunt.findings.collector import FindingCollector
 from stamphunt.journal.settings import Settings
 from stamphunt.judge.protocol import EXPORT_CHECKPOINT

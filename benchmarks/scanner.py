@@ -18,8 +18,8 @@ import numpy as np
 import uvloop
 
 from stamphunt.audit.protocol import Handle, ScanRequest
-from stamphunt.audit.scan import Scan
-from stamphunt.audit.scanner import scan_replica
+from stamphunt.audit.scanner.replica import scan_replica
+from stamphunt.audit.scanner.scan import Scan
 from stamphunt.audit.scope import ALL_UNITS, Extents, Scope
 from stamphunt.audit.warmup import load_kernels
 from stamphunt.model.content import PREFILL_STAMP

@@ -9,7 +9,7 @@ import numpy as np
 import uvloop
 
 from stamphunt.audit.protocol import INSPECT_FILES
-from stamphunt.audit.scan import ScanService
+from stamphunt.audit.scanner.scan import ScanService
 from stamphunt.audit.scope import NO_ADDRESSES
 from stamphunt.model.placement import Placement
 from tests.support.nodes import create_context

@@ -5,9 +5,9 @@ import math
 import numpy as np
 import pytest
 
-from stamphunt.audit.descent import FANOUT, LEAF_ENTRIES, find_differing_leaves
 from stamphunt.audit.scope import ADDRESS_LIMIT, Extents, Scope, Units
 from stamphunt.audit.tree import NODE_WORDS, HashTree
+from stamphunt.audit.worker.descent import FANOUT, LEAF_ENTRIES, find_differing_leaves
 from stamphunt.model.layout import Layout, make_address
 from stamphunt.model.placement import Placement
 from tests.support.audit import start_cluster

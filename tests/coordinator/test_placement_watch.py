@@ -7,7 +7,7 @@ from msgspec import structs
 from stamphunt.coordinator.placement_watch import wait_for_placement_change
 from stamphunt.coordinator.state import CoordinatorState, load_state
 from stamphunt.model.scenario import Contract
-from stamphunt.workload.fault_policy import FaultPolicy
+from stamphunt.workload.planner.fault_policy import FaultPolicy
 from tests.support.nodes import create_context, create_spec, start_metadata_store
 from tests.support.workload import PLACEMENT, ScriptedTimeline
 

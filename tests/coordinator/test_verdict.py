@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from stamphunt.audit import reporter
+from stamphunt.audit.worker import reporter
 from stamphunt.coordinator.verdict import (
     Evidence,
     decide_verdict,

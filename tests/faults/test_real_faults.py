@@ -8,8 +8,8 @@ import subprocess
 import pytest
 from msgspec import structs
 
-from stamphunt.faults import partition
-from stamphunt.faults.filler import Filler
+from stamphunt.faults.actions import partition
+from stamphunt.faults.actions.filler import Filler
 from stamphunt.faults.host_config import HostConfig, load_host_config
 from stamphunt.faults.protocol import FaultError, FaultOrder
 from stamphunt.faults.validation import check_faults, needs_volatile_disk

@@ -12,11 +12,11 @@ import numpy as np
 from msgspec import structs
 
 from stamphunt.audit.auditor import Auditor
-from stamphunt.audit.expected import serve_expected_trees
-from stamphunt.audit.investigator import Investigator
-from stamphunt.audit.readback import serve_readback
-from stamphunt.audit.scanner import serve_scanner
+from stamphunt.audit.expected.service import serve_expected_trees
+from stamphunt.audit.scanner.readback import serve_readback
+from stamphunt.audit.scanner.replica import serve_scanner
 from stamphunt.audit.warmup import load_kernels
+from stamphunt.audit.worker.investigator import Investigator
 from stamphunt.findings.collector import FindingCollector
 from stamphunt.journal.client import JournalClient
 from stamphunt.journal.node import run_journal

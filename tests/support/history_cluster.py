@@ -13,7 +13,7 @@ import numpy as np
 import uvloop
 from msgspec import json
 
-from stamphunt.audit.expected import serve_expected_trees
+from stamphunt.audit.expected.service import serve_expected_trees
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge import warmup
 from stamphunt.judge.client import HistoryClient

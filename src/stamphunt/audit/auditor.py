@@ -4,13 +4,13 @@ from collections.abc import Awaitable, Callable
 
 from msgspec import Struct
 
-from stamphunt.audit.comparison import Comparator
-from stamphunt.audit.final import FinalAudit
-from stamphunt.audit.investigator import Investigator
-from stamphunt.audit.judges import Judges
 from stamphunt.audit.replica_sets import Topology
-from stamphunt.audit.reporter import Reporter
-from stamphunt.audit.rounds import Rounds
+from stamphunt.audit.worker.comparison import Comparator
+from stamphunt.audit.worker.final import FinalAudit
+from stamphunt.audit.worker.investigator import Investigator
+from stamphunt.audit.worker.judges import Judges
+from stamphunt.audit.worker.reporter import Reporter
+from stamphunt.audit.worker.rounds import Rounds
 from stamphunt.findings.collector import FindingCollector
 from stamphunt.judge.client import HistoryClient
 from stamphunt.model.placement import Placement

@@ -9,7 +9,7 @@ from typing import Any, Literal
 from stamphunt.agent import protocol
 from stamphunt.archive.saved import save_history
 from stamphunt.audit.auditor import Auditor
-from stamphunt.audit.investigator import Investigator
+from stamphunt.audit.worker.investigator import Investigator
 from stamphunt.coordinator.monitor import MachineMonitor
 from stamphunt.coordinator.placement_watch import wait_for_placement_change
 from stamphunt.coordinator.publisher import Publisher
@@ -29,7 +29,7 @@ from stamphunt.targets.control import TargetControl
 from stamphunt.targets.registry import load_adapter
 from stamphunt.transport.method import ConnectError, RemoteError
 from stamphunt.workload.controller import LoadController
-from stamphunt.workload.prefill import run_prefill
+from stamphunt.workload.prefill.control import run_prefill
 
 logger = logging.getLogger(__name__)
 

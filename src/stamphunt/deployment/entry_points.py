@@ -12,9 +12,9 @@ import uvloop
 
 from stamphunt.agent.processes import Process
 from stamphunt.agent.spawner import Event, Failed, Ready, Start
-from stamphunt.audit.expected import serve_expected_trees
-from stamphunt.audit.readback import serve_readback
-from stamphunt.audit.scanner import serve_scanner
+from stamphunt.audit.expected.service import serve_expected_trees
+from stamphunt.audit.scanner.readback import serve_readback
+from stamphunt.audit.scanner.replica import serve_scanner
 from stamphunt.coordinator.coordinator import Coordinator
 from stamphunt.deployment.machine import MachineRun
 from stamphunt.faults.validation import needs_volatile_disk
@@ -30,7 +30,7 @@ from stamphunt.targets.control import serve_replica_probe, serve_target_control
 from stamphunt.targets.registry import load_adapter
 from stamphunt.targets.spot_reader import SpotReader
 from stamphunt.workload.client import run_client
-from stamphunt.workload.prefill import serve_prefill
+from stamphunt.workload.prefill.control import serve_prefill
 from stamphunt.workload.relay import run_relay
 
 logger = logging.getLogger(__name__)

@@ -13,9 +13,9 @@ from dataclasses import dataclass, field
 
 from msgspec import DecodeError, Struct, json, structs
 
-from stamphunt.faults import partition
+from stamphunt.faults.actions import partition
+from stamphunt.faults.actions.node import NodeFaults
 from stamphunt.faults.host_config import HostConfig
-from stamphunt.faults.node import NodeFaults
 from stamphunt.faults.protocol import (
     POLL_SECONDS,
     RUN_FAULT,

@@ -6,7 +6,7 @@ import math
 from collections.abc import Callable, Coroutine
 from typing import Any
 
-from stamphunt.faults import schedule
+from stamphunt.faults.generator import schedule
 from stamphunt.faults.protocol import POLL_SECONDS, RUN_FAULT, FaultStatus
 from stamphunt.faults.timeline import Timeline
 from stamphunt.model.roles import Role

@@ -3,10 +3,10 @@
 from collections.abc import Iterator
 from pathlib import Path
 
-from stamphunt.faults.filler import check_fill_target
+from stamphunt.faults.actions.filler import check_fill_target
+from stamphunt.faults.actions.loop_disk import find_loop_disk_obstacle
+from stamphunt.faults.actions.partition import build_ruleset, is_local_run, load_ruleset
 from stamphunt.faults.host_config import HookName, Hooks, HostConfig
-from stamphunt.faults.loop_disk import find_loop_disk_obstacle
-from stamphunt.faults.partition import build_ruleset, is_local_run, load_ruleset
 from stamphunt.faults.protocol import FaultError, FaultOrder
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.roles import ROLES, Role

@@ -22,7 +22,6 @@ from stamphunt.workload.messages import (
     Lease,
     LoadControl,
 )
-from stamphunt.workload.mix import compute_lookahead_rate, compute_mix
 from stamphunt.workload.operations import OperationTracker
 from stamphunt.workload.outbox import Outbox
 from stamphunt.workload.pacing import (
@@ -31,7 +30,8 @@ from stamphunt.workload.pacing import (
     WriteLookahead,
     compute_group_interval,
 )
-from stamphunt.workload.planner import Planner
+from stamphunt.workload.planner.mix import compute_lookahead_rate, compute_mix
+from stamphunt.workload.planner.planner import Planner
 from stamphunt.workload.requests import ANY_ADDRESS, READ
 
 _BATCH_BYTES = MIB

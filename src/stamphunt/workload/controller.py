@@ -18,7 +18,6 @@ from stamphunt.model.timeline import FaultEvent, FaultView
 from stamphunt.model.verdict import Sample
 from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.connection import Connection
-from stamphunt.workload.fault_policy import FaultPolicy
 from stamphunt.workload.messages import (
     MAX_QUARANTINED_BLOCKS,
     QUARANTINE,
@@ -31,6 +30,7 @@ from stamphunt.workload.messages import (
     RelayControl,
     RelayStatus,
 )
+from stamphunt.workload.planner.fault_policy import FaultPolicy
 from stamphunt.workload.statistics import add_packed_histogram
 
 _REFRESH_INTERVAL_SECONDS = 0.05

@@ -18,7 +18,7 @@ from stamphunt.targets.protocol import BlockStatus, IoBatch, Session
 from stamphunt.workload.buffers import BufferPool
 from stamphunt.workload.fences import WriteFencer
 from stamphunt.workload.outbox import Outbox
-from stamphunt.workload.planner import Plan
+from stamphunt.workload.planner.planner import Plan
 from stamphunt.workload.record_kernels import append_outcomes, fill_writes
 from stamphunt.workload.requests import (
     ADDRESS,

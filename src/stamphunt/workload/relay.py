@@ -24,7 +24,6 @@ from stamphunt.model.run import COORDINATOR
 from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.connection import Connection
 from stamphunt.transport.method import RpcError
-from stamphunt.workload.hints import HintQueue
 from stamphunt.workload.messages import (
     CONFIRM,
     HEARTBEAT_INTERVAL_SECONDS,
@@ -42,9 +41,10 @@ from stamphunt.workload.messages import (
     RelayStatus,
     Submission,
 )
-from stamphunt.workload.mix import compute_mix
+from stamphunt.workload.planner.hints import HintQueue
+from stamphunt.workload.planner.mix import compute_mix
 from stamphunt.workload.relay_kernels import group_by_shard
-from stamphunt.workload.spot_checks import SpotChecker
+from stamphunt.workload.spot_check.checker import SpotChecker
 from stamphunt.workload.statistics import RelayStatistics
 
 _MAX_GROUP_BYTES = 1 << 20

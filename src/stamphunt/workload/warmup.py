@@ -7,11 +7,11 @@ from stamphunt.model.placement import Placement
 from stamphunt.model.records import RecordKind
 from stamphunt.model.scenario import Scenario
 from stamphunt.targets.protocol import allocate_buffer
-from stamphunt.workload.hints import HintQueue
 from stamphunt.workload.messages import LoadControl
-from stamphunt.workload.mix import compute_mix
 from stamphunt.workload.outbox import Outbox
-from stamphunt.workload.planner import Planner
+from stamphunt.workload.planner.hints import HintQueue
+from stamphunt.workload.planner.mix import compute_mix
+from stamphunt.workload.planner.planner import Planner
 from stamphunt.workload.record_kernels import append_outcomes, fill_writes
 from stamphunt.workload.relay_kernels import group_by_shard
 from stamphunt.workload.statistics import RelayStatistics

@@ -1,0 +1,1 @@
+"""The history's side of a comparison, in each judge process."""

@@ -1,0 +1,159 @@
+"""The history's side of the audit, in each judge process.
+
+A search lets the judge apply records between its steps. That is safe, because a block that is
+unchanged since a generation at some position was also unchanged at every earlier one.
+"""
+
+import time
+from collections.abc import AsyncIterator
+from weakref import WeakKeyDictionary
+
+import numpy as np
+
+from stamphunt.audit import protocol
+from stamphunt.audit.expected.address_groups import AddressPartition, get_geometry
+from stamphunt.audit.protocol import (
+    ExpectedRequest,
+    ExpectedTree,
+    ShardStates,
+    StatesRequest,
+    WrittenBlocks,
+    WrittenRequest,
+)
+from stamphunt.audit.scope import ADDRESS_LIMIT, NO_ADDRESSES, Extents, Scope, Units
+from stamphunt.audit.slots import serve_trees
+from stamphunt.audit.tree import HashTree, get_baseline
+from stamphunt.judge.judge import Judge
+from stamphunt.judge.protocol import JudgeUnavailableError
+from stamphunt.judge.results import WRITE_OPEN, BlockStates, concatenate_states
+from stamphunt.judge.service import JudgeService
+from stamphunt.model.arrays import BoolArray, Int64Array
+from stamphunt.runtime.context import NodeContext
+
+# One step holds the event loop for a few milliseconds; see journal/scale-expected-trees.md.
+_STEP_EXTENTS = 1 << 10
+_STEP_BLOCKS = 1 << 12
+_MAX_LISTED_EXTENT_BLOCKS = 16  # on average
+_MAX_SEARCH_SECONDS = 1.0
+
+
+def serve_expected_trees(context: NodeContext, service: JudgeService) -> None:
+    _ExpectedTreeService(context, service)
+
+
+def select_quiet(states: BlockStates, generation: int) -> BoolArray:
+    """Mark the blocks that no write was open on, or concerned, since before `generation`."""
+    result: BoolArray = (states.changed_positions < generation) & (states.flags & WRITE_OPEN == 0)
+    return result
+
+
+class _ExpectedTreeService:
+    def __init__(self, context: NodeContext, service: JudgeService) -> None:
+        self._layout = context.spec.layout
+        self._service = service
+        self._directory = context.safe_directory
+        self._partitions: WeakKeyDictionary[Judge, AddressPartition] = WeakKeyDictionary()
+        network = context.network
+        self._trees = serve_trees(network)
+        network.register(protocol.FIND_WRITTEN, lambda request, _: self._find_written(request))
+        network.register(protocol.BUILD_EXPECTED_TREE, lambda request, _: self._build_tree(request))
+        network.register(protocol.GET_STATES, lambda request, _: self._get_states(request))
+
+    async def _find_written(self, request: WrittenRequest) -> WrittenBlocks:
+        position = (await self._service.get_judge(request.shard, request.min_position)).position
+        parts, found_count = [NO_ADDRESSES], 0
+        deadline, end = time.monotonic() + _MAX_SEARCH_SECONDS, ADDRESS_LIMIT
+        async for part in self._iterate_addresses(
+            request.shard, position, request.scope, request.changed_since
+        ):
+            parts.append(part)
+            found_count += len(part)
+            if found_count > request.limit:
+                break
+            # The caller goes on from `end`, so a long search need not outlast the call's timeout.
+            if not request.changed_since and time.monotonic() > deadline:
+                end = int(part[-1]) + 1
+                break
+        addresses = np.concatenate(parts)
+        end = int(addresses[request.limit]) if len(addresses) > request.limit else end
+        count = request.limit if request.include_addresses else 0
+        return WrittenBlocks(position, end, addresses[:count])
+
+    async def _build_tree(self, request: ExpectedRequest) -> ExpectedTree:
+        addresses, contents, left_out = [NO_ADDRESSES], [NO_ADDRESSES], [NO_ADDRESSES]
+        async for part in self._iterate_candidates(request.shard, request.fence, request.scope):
+            judge = await self._service.get_judge(request.shard, request.fence)
+            states = judge.get_block_states(part)
+            is_exact = select_quiet(states, request.generation) & (np.diff(states.offsets) == 1)
+            exact, stamps = states.addresses[is_exact], states.stamps[states.offsets[:-1][is_exact]]
+            differs = stamps != get_baseline(self._layout, exact)
+            addresses.append(exact[differs])
+            contents.append(stamps[differs])
+            left_out.append(states.addresses[~is_exact])
+        tree = HashTree(np.concatenate(addresses), np.concatenate(contents), request.key)
+        self._trees.put(request.handle, tree)
+        return ExpectedTree(tree.get_nodes(request.root), np.concatenate(left_out))
+
+    async def _get_states(self, request: StatesRequest) -> ShardStates:
+        parts, is_lost = [], False
+        for start in range(0, len(request.addresses), _STEP_BLOCKS):
+            judge = await self._service.get_judge(request.shard, request.min_position)
+            parts.append(judge.get_block_states(request.addresses[start : start + _STEP_BLOCKS]))
+            is_lost |= judge.history_lost
+        return ShardStates(concatenate_states(parts), is_lost)
+
+    async def _iterate_candidates(
+        self, shard: int, min_position: int, scope: Scope
+    ) -> AsyncIterator[Int64Array]:
+        """Yield ascending blocks of `scope` that include the written ones."""
+        if scope.extents.count_blocks() > _MAX_LISTED_EXTENT_BLOCKS * len(scope.extents):
+            async for part in self._iterate_addresses(shard, min_position, scope, 0):
+                yield part
+            return
+        # Such a scope is a list of written blocks, so a search would only repeat their lookup.
+        addresses = scope.extents.get_addresses()
+        is_own = self._layout.get_shard(addresses) == shard
+        addresses = addresses[is_own & scope.units.contains(addresses)]
+        for start in range(0, len(addresses), _STEP_BLOCKS):
+            yield addresses[start : start + _STEP_BLOCKS]
+
+    async def _iterate_addresses(
+        self, shard: int, min_position: int, scope: Scope, changed_since: int
+    ) -> AsyncIterator[Int64Array]:
+        """Yield the written blocks of `scope`, ascending, in parts that are not empty."""
+        extents, units, block_count = scope.extents, scope.units, scope.count_blocks()
+        is_narrow = block_count <= units.unit_blocks * max(_STEP_EXTENTS, len(extents))
+        # Otherwise the blocks of other sets are few, or the changed blocks bound the cost.
+        is_partitioned = not (
+            is_narrow or changed_since or extents.count_blocks() < 2 * block_count
+        )
+        if is_narrow:
+            extents = units.intersect(extents, ADDRESS_LIMIT)
+        while len(extents):
+            judge = await self._service.get_judge(shard, min_position)
+            step = Extents(extents.starts[:_STEP_EXTENTS], extents.ends[:_STEP_EXTENTS])
+            start, end = int(step.starts[0]), int(step.ends[-1])
+            if is_partitioned:
+                addresses, end = self._read_partition(judge, start, end, units)
+            else:
+                addresses = judge.scan_addresses(
+                    step.starts, step.ends, changed_since, _STEP_BLOCKS
+                )
+                end = int(addresses[-1]) + 1 if len(addresses) == _STEP_BLOCKS else end
+            if len(addresses) and not is_narrow:
+                addresses = addresses[Scope(step, units).contains(addresses)]
+            if len(addresses):
+                yield addresses
+            extents = extents.clip(end, ADDRESS_LIMIT)
+
+    def _read_partition(
+        self, judge: Judge, start: int, end: int, units: Units
+    ) -> tuple[Int64Array, int]:
+        partition = self._partitions.get(judge)
+        try:
+            if partition is None or partition.geometry != get_geometry(units):
+                partition = self._partitions[judge] = AddressPartition(self._directory, units)
+            return partition.read_addresses(judge, start, end, units)
+        except OSError as error:
+            self._partitions.pop(judge, None)
+            raise JudgeUnavailableError(f"cannot use {self._directory}: {error}") from error

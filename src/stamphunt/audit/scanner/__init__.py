@@ -1,0 +1,1 @@
+"""Reads and verifies stored blocks: on a server, or through a client."""

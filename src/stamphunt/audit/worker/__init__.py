@@ -1,0 +1,1 @@
+"""Compares the replicas of a replica set with the history."""

@@ -1,0 +1,145 @@
+"""The auditor's view of the history: generations, written blocks and legal contents."""
+
+import asyncio
+
+import numpy as np
+
+from stamphunt.audit import protocol
+from stamphunt.audit.expected.service import select_quiet
+from stamphunt.audit.protocol import StatesRequest, WrittenBlocks, WrittenRequest
+from stamphunt.audit.scope import Extents, Scope
+from stamphunt.audit.worker.observation import BlockHistory, Generation
+from stamphunt.judge.client import HistoryClient
+from stamphunt.judge.results import concatenate_states
+from stamphunt.model.arrays import Int64Array
+from stamphunt.model.layout import BLOCK_MASK, Layout
+from stamphunt.model.timeline import FaultView
+from stamphunt.runtime.tasks import gather_results
+from stamphunt.transport.codec import ENCODER
+from stamphunt.transport.method import Method, Request, Response
+
+_TIMEOUT_SECONDS = 5.0  # per attempt; then another judge takes over
+_STATES_PER_REQUEST = 1 << 16
+_FRAME_HEADER_BYTES = 16
+
+
+class TrafficCounter:
+    def __init__(self) -> None:
+        self.byte_count = 0
+
+    def add_call(self, request: object, response: object) -> None:
+        self.byte_count += len(ENCODER.encode((request, response))) + 2 * _FRAME_HEADER_BYTES
+
+
+class Judges:
+    def __init__(self, layout: Layout, history: HistoryClient, faults: FaultView) -> None:
+        self._layout = layout
+        self._history = history
+        self._faults = faults
+        self._generation_lock = asyncio.Lock()
+        self._started_count = 0
+        self._latest: tuple[int, Generation] | None = None
+        self.shards = range(layout.shard_count)
+
+    async def call(
+        self,
+        shard: int,
+        method: Method[Request, Response],
+        request: Request,
+        traffic: TrafficCounter | None = None,
+    ) -> Response:
+        response = await self._history.call(shard, method, request, _TIMEOUT_SECONDS)
+        if traffic:
+            traffic.add_call(request, response)
+        return response
+
+    async def take_generation(self) -> Generation:
+        """Return a generation that was committed during this call. Concurrent callers share one."""
+        required_count = self._started_count + 1
+        async with self._generation_lock:
+            if self._latest is None or self._latest[0] < required_count:
+                self._started_count += 1
+                positions = await self._history.take_generation()
+                self._latest = self._started_count, Generation(positions, self._faults.get_time())
+            return self._latest[1]
+
+    async def search_shards(
+        self,
+        scope: Scope,
+        generation: Generation,
+        limit: int,
+        changed_since: list[int] | None = None,
+        include_addresses: bool = True,
+        traffic: TrafficCounter | None = None,
+    ) -> list[WrittenBlocks]:
+        """Find the first written blocks of `scope`: at most `limit` on each shard."""
+        since = changed_since or [0] * len(self.shards)
+        return await gather_results(
+            self.call(
+                shard,
+                protocol.FIND_WRITTEN,
+                WrittenRequest(shard, position, scope, since[shard], limit, include_addresses),
+                traffic,
+            )
+            for shard, position in enumerate(generation.positions)
+        )
+
+    async def plan_batch(
+        self,
+        scope: Scope,
+        generation: Generation,
+        prefilled_count: int,
+        written_count: int,
+        excludes_holes: bool,
+        traffic: TrafficCounter | None = None,
+    ) -> tuple[int, Scope]:
+        """Return an address, and the part of `scope` below it.
+
+        That has at most `prefilled_count` prefilled and about `written_count` written blocks. With
+        `excludes_holes`, it has no other blocks.
+        """
+        end = scope.select_prefilled(self._layout).find_end(prefilled_count)
+        limit = max(1, written_count // len(self.shards))
+        shards = await self.search_shards(
+            scope.clip(0, end), generation, limit, None, excludes_holes, traffic
+        )
+        end = min(end, *(shard.end for shard in shards))
+        scope = scope.clip(0, end)
+        if not excludes_holes:
+            return end, scope
+        written = np.concatenate([shard.addresses for shard in shards])
+        is_sparse = written & BLOCK_MASK >= self._layout.prefill_blocks
+        written = written[is_sparse & (written < end)]
+        prefilled = scope.select_prefilled(self._layout).extents
+        starts, ends = np.append(prefilled.starts, written), np.append(prefilled.ends, written + 1)
+        return end, Scope(Extents(np.sort(starts), np.sort(ends)).coalesce(), scope.units)
+
+    async def get_history(
+        self,
+        addresses: Int64Array,
+        generation: Generation,
+        fence: Generation,
+        traffic: TrafficCounter | None = None,
+    ) -> BlockHistory:
+        """`addresses` must ascend, and not be empty."""
+        shards = self._layout.get_shard(addresses)
+        requests = [
+            StatesRequest(shard, fence.positions[shard], part[start : start + _STATES_PER_REQUEST])
+            for shard in self.shards
+            for part in [addresses[shards == shard]]
+            for start in range(0, len(part), _STATES_PER_REQUEST)
+        ]
+        replies = await gather_results(
+            self.call(request.shard, protocol.GET_STATES, request, traffic) for request in requests
+        )
+        history = BlockHistory(
+            concatenate_states([reply.states for reply in replies]),
+            np.concatenate(
+                [
+                    select_quiet(reply.states, generation.positions[request.shard])
+                    for request, reply in zip(requests, replies, strict=True)
+                ]
+            ),
+            np.concatenate([np.full(len(reply.states), reply.history_lost) for reply in replies]),
+        )
+        return history.select_blocks(np.argsort(history.states.addresses, kind="stable"))

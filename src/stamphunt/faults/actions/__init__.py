@@ -1,0 +1,1 @@
+"""Applies and undoes faults on one machine."""

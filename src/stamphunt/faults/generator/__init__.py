@@ -1,0 +1,1 @@
+"""Decides which faults happen, when and where. No I/O."""

@@ -1,0 +1,1 @@
+"""Chooses the addresses and the mix of requests."""

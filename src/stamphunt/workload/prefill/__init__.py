@@ -1,0 +1,1 @@
+"""Writes the first part of each file before the load."""

@@ -1,0 +1,1 @@
+"""Compares the replicas of a range before a write erases the evidence."""
