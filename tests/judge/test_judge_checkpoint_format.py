@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 
 import numpy as np
-from tests.history.test_judge_properties import describe_judge
+from tests.judge.test_judge_properties import describe_judge
 
 from stamphunt.judge.judge import Judge
 from tests.support.judge_histories import LAYOUT

@@ -1,6 +1,6 @@
 """`python -m stamphunt.cli.warmup` compiles the kernels of every command.
 
-A run loads only those of `cluster.warmup`.
+A run loads only those of `deployment.warmup`.
 """
 
 import tempfile
