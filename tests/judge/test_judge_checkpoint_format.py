@@ -4,9 +4,9 @@ import shutil
 from pathlib import Path
 
 import numpy as np
-from tests.judge.test_judge_properties import describe_judge
 
 from stamphunt.judge.judge import Judge
+from tests.judge.test_judge_properties import describe_judge
 from tests.support.judge_histories import LAYOUT
 
 BLOCK_COUNT = 60

@@ -17,6 +17,7 @@ from stamphunt.model.content import WRITER_LIMIT
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.roles import Role
 from stamphunt.runtime.context import NodeContext
+from stamphunt.transport.task_set import TaskSet
 
 logger = logging.getLogger(__name__)
 
@@ -62,7 +63,7 @@ class Supervisor:
         self._spare_writers: dict[int, list[int]] = {}
         self._writer_lock = asyncio.Lock()
         self._exited_cpu = CpuUsage()
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks = TaskSet()
         self.configuration_error = ""
         # Resolved when the coordinator has finished, or with the error that ends the run.
         self.finished: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -210,9 +211,7 @@ class Supervisor:
             self._finish_run(
                 RuntimeError(f"the coordinator failed: {child.last_error}; {log_path}")
             )
-        task = asyncio.create_task(self._spawn_child(child, delay))
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
+        self._tasks.start_task(self._spawn_child(child, delay))
 
     def _record_crash(self, child: _Child, exit_code: int) -> None:
         child.crash_count += 1

@@ -30,6 +30,7 @@ from stamphunt.model.errors import ConfigurationError
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import replace_file
 from stamphunt.transport.method import RemoteError
+from stamphunt.transport.task_set import TaskSet
 
 logger = logging.getLogger(__name__)
 
@@ -65,7 +66,7 @@ class FaultExecutor:
             for node in list_local_nodes(context.spec, context.index)
         }
         self._faults: dict[str, _Fault] = {}
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks = TaskSet()
         self._start_task: asyncio.Task[None] | None = None
         self._closing = asyncio.Event()
         context.network.register(RUN_FAULT, lambda request, _: self._handle_order(*request))
@@ -140,9 +141,7 @@ class FaultExecutor:
             self._check_order(order)
             table = self._table_prefix + order.id.replace("-", "_")
             self._faults[order.id] = _Fault(_Record(order, table))
-            task = asyncio.create_task(self._run_fault(self._faults[order.id]))
-            self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
+            self._tasks.start_task(self._run_fault(self._faults[order.id]))
         fault = self._faults[order.id]
         if fault.record.status == known:
             with contextlib.suppress(TimeoutError):

@@ -14,6 +14,7 @@ from stamphunt.model.timeline import FaultEvent
 from stamphunt.runtime.context import NodeContext
 from stamphunt.targets.registry import load_adapter
 from stamphunt.transport.method import RpcError
+from stamphunt.transport.task_set import TaskSet
 
 logger = logging.getLogger(__name__)
 
@@ -31,7 +32,7 @@ class FaultInjector:
         # By event ID, for open events: the run seconds until which the end is worth waiting for.
         self._wait_deadlines: dict[str, float] = {}
         self._followed_ids: set[str] = set()
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks = TaskSet()
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def run(self) -> None:
@@ -40,8 +41,7 @@ class FaultInjector:
         try:
             await asyncio.shield(self._failure)
         finally:
-            for task in self._tasks:
-                task.cancel()
+            self._tasks.cancel_tasks()
 
     async def run_phase(self, phase: str, get_elapsed_seconds: Callable[[], float]) -> None:
         """Run until cancelled. A fault that has been recorded runs to its end nevertheless."""
@@ -157,12 +157,10 @@ class FaultInjector:
             await asyncio.gather(*map(timeline.end_event, event_ids))
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
-        task = asyncio.create_task(coroutine)
-        self._tasks.add(task)
+        task = self._tasks.start_task(coroutine)
         task.add_done_callback(self._finish_task)
         return task
 
     def _finish_task(self, task: asyncio.Task[None]) -> None:
-        self._tasks.discard(task)
         if not task.cancelled() and (error := task.exception()) and not self._failure.done():
             self._failure.set_exception(error)

@@ -8,13 +8,13 @@ import os
 import socket
 import ssl
 from collections.abc import Awaitable, Callable, Mapping
-from typing import Any
 
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.run import Endpoint
 from stamphunt.transport.connection import Connection, Handler
 from stamphunt.transport.credentials import Credentials
 from stamphunt.transport.method import ConnectError, Method, Receiver, Request, Response
+from stamphunt.transport.task_set import TaskSet
 
 logger = logging.getLogger(__name__)
 
@@ -63,7 +63,7 @@ class Network:
         self._handlers: dict[int, Handler] = {}
         self._shared: dict[str, asyncio.Task[Connection]] = {}
         self._connections: set[Connection] = set()
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks = TaskSet()
 
     def register(
         self,
@@ -91,7 +91,7 @@ class Network:
         context = self._get_tls_context(endpoint, server_side=True)
         listener = socket.create_server((endpoint.host, endpoint.port), backlog=4096)
         listener.setblocking(False)
-        self._start_task(self._accept_connections(listener, context))
+        self._tasks.start_task(self._accept_connections(listener, context))
 
     async def connect(self, name: str, timeout: float = _CONNECT_TIMEOUT_SECONDS) -> Connection:
         """Open a new connection that the caller owns. Raises ConnectError."""
@@ -166,7 +166,7 @@ class Network:
                     logger.warning("accept failed: %r", error)
                     await asyncio.sleep(0.1)
                 else:
-                    self._start_task(self._serve_socket(tcp, address, context))
+                    self._tasks.start_task(self._serve_socket(tcp, address, context))
 
     async def _serve_socket(
         self, tcp: socket.socket, address: object, context: ssl.SSLContext | None
@@ -187,8 +187,3 @@ class Network:
     def _track_connection(self, connection: Connection) -> None:
         self._connections.add(connection)
         connection.add_close_callback(lambda: self._connections.discard(connection))
-
-    def _start_task(self, coroutine: Any) -> None:
-        task = asyncio.create_task(coroutine)
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)

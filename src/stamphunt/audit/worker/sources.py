@@ -22,11 +22,12 @@ from stamphunt.model.run import RunSpec
 from stamphunt.runtime.tasks import gather_results
 from stamphunt.transport.method import Method, Request, Response, RpcError
 from stamphunt.transport.network import Network
+from stamphunt.transport.task_set import TaskSet
 
 _TIMEOUT_SECONDS = 8.0  # in addition to the wait for a scan
 _STALL_SECONDS = 120.0  # longer than GlusterFS blocks a call for a paused brick
 
-_cancellations: set[asyncio.Task[None]] = set()  # the event loop keeps only weak references
+_cancellations = TaskSet()
 
 
 class SourceError(Exception):
@@ -86,9 +87,7 @@ class SourceGroup:
         except BaseException:
             # A batch can take minutes, and its reads may repair a replica that is compared next.
             for source in self.sources:
-                task = asyncio.create_task(self._cancel_scan(source, request.handle))
-                _cancellations.add(task)
-                task.add_done_callback(_cancellations.discard)
+                _cancellations.start_task(self._cancel_scan(source, request.handle))
             raise
 
     async def _cancel_scan(self, source: Source, handle: Handle) -> None:

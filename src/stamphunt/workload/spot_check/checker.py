@@ -11,8 +11,8 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Collection, Coroutine
-from typing import Any, NamedTuple
+from collections.abc import Collection
+from typing import NamedTuple
 
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.content import PREFILL_STAMP, ZEROS
@@ -23,6 +23,7 @@ from stamphunt.model.run import COORDINATOR
 from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.connection import Connection
 from stamphunt.transport.method import RpcError
+from stamphunt.transport.task_set import TaskSet
 from stamphunt.workload.messages import (
     FORWARD_CHECKS,
     MAX_QUARANTINED_BLOCKS,
@@ -116,14 +117,14 @@ class SpotChecker:
         self._placement: Placement | None = None
         self._next_hops: list[int] = []  # by replica set
         self._forwarder: Batcher[int, CheckRequest] = Batcher(
-            lambda host_index, requests: self._start_task(
+            lambda host_index, requests: self._tasks.start_task(
                 self._forward_checks(host_index, requests)
             )
         )
         self._reads = ReplicaReads(context.network)
         self._faulty_servers: Collection[int] = ()
         self._healing_servers: Collection[int] = ()
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks = TaskSet()
         self.quarantined: set[int] = set()
         self.check_count = 0
         # How long the store takes to update its replica files after an acknowledgement.
@@ -171,8 +172,7 @@ class SpotChecker:
     def close(self) -> None:
         self._forwarder.close()
         self._reads.close()
-        for task in self._tasks:
-            task.cancel()
+        self._tasks.cancel_tasks()
 
     def _limit_range(self, address: int, block_count: int) -> int:
         assert self._placement is not None
@@ -198,12 +198,7 @@ class SpotChecker:
             self._forwarder.add_item(next_hop, (address, block_count, stamp), wait_seconds)
         elif tokens.take_tokens(self._get_cost(block_count)):
             check = _Check(address, block_count, stamp, self.delay_seconds, time.monotonic())
-            self._start_task(self._check_range(check))
-
-    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
-        task = asyncio.create_task(coroutine)
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
+            self._tasks.start_task(self._check_range(check))
 
     async def _forward_checks(self, host_index: int, requests: list[CheckRequest]) -> None:
         with contextlib.suppress(RpcError):

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from stamphunt.targets.spot_reader import READ_CACHED, BlockRange
 from stamphunt.transport.method import RpcError
 from stamphunt.transport.network import Network
+from stamphunt.transport.task_set import TaskSet
 from stamphunt.workload.spot_check.batcher import Batcher
 
 logger = logging.getLogger(__name__)
@@ -23,7 +24,7 @@ class ReplicaReads:
     def __init__(self, network: Network) -> None:
         self._network = network
         self._batcher: Batcher[tuple[int, ...], _Read] = Batcher(self._start_batch)
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks = TaskSet()
 
     def read_range(
         self, servers: Sequence[int], address: int, block_count: int, max_wait_seconds: float
@@ -35,13 +36,10 @@ class ReplicaReads:
 
     def close(self) -> None:
         self._batcher.close()
-        for task in self._tasks:
-            task.cancel()
+        self._tasks.cancel_tasks()
 
     def _start_batch(self, servers: tuple[int, ...], reads: list[_Read]) -> None:
-        task = asyncio.create_task(self._read_batch(servers, reads))
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
+        self._tasks.start_task(self._read_batch(servers, reads))
 
     async def _read_batch(self, servers: tuple[int, ...], reads: list[_Read]) -> None:
         ranges = list({block_range: None for block_range, _ in reads})
