@@ -11,7 +11,7 @@ import numpy as np
 
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge import protocol
-from stamphunt.judge.protocol import UNAVAILABLE_MARKER, ShardStatus
+from stamphunt.judge.protocol import JudgeUnavailableError, ShardStatus
 from stamphunt.judge.results import BlockStates, concatenate_states
 from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.model.explanation import BlockExplanation
@@ -76,7 +76,7 @@ class HistoryClient:
             try:
                 return await self._call_judge(f"judge-{node}", method, request, timeout, factor)
             except RpcError as error:
-                if isinstance(error, RemoteError) and UNAVAILABLE_MARKER not in str(error):
+                if isinstance(error, RemoteError) and not isinstance(error, JudgeUnavailableError):
                     raise
                 if isinstance(error, RpcTimeoutError):
                     factor = min(2 * factor, _MAX_TIMEOUT_FACTOR)

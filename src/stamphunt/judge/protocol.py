@@ -11,14 +11,9 @@ from stamphunt.transport.method import Method, RemoteError
 
 Event = Violation | Note
 
-UNAVAILABLE_MARKER = "judge unavailable"
-
 
 class JudgeUnavailableError(RemoteError):
     """This judge cannot answer now. The client asks another one."""
-
-    def __init__(self, reason: str) -> None:
-        super().__init__(f"{UNAVAILABLE_MARKER}: {reason}")
 
 
 class ShardStatus(Struct, kw_only=True):

@@ -1,6 +1,7 @@
 """One authenticated, ordered, symmetric RPC connection.
 
-A frame is a 16-byte header (body length, frame kind, request ID, method ID) and a MessagePack body.
+A frame is a 16-byte header (body length, frame kind, request ID, type ID) and a MessagePack body.
+The type ID says how to decode the body: it names the method of a request, or the class of an error.
 The first frame from the connecting side must carry the token. A peer that sends anything else, a
 malformed frame or an oversized frame is logged and disconnected.
 """
@@ -27,6 +28,7 @@ from stamphunt.transport.method import (
     Response,
     RpcError,
     RpcTimeoutError,
+    get_error_type,
 )
 
 logger = logging.getLogger(__name__)
@@ -176,7 +178,7 @@ class Connection(asyncio.Protocol):
         view = memoryview(data)
         offset, size, required_bytes = 0, len(data), _HEADER_SIZE
         while size - offset >= _HEADER_SIZE and not self.is_closed:
-            length, kind, request_id, method_id = HEADER.unpack_from(data, offset)
+            length, kind, request_id, type_id = HEADER.unpack_from(data, offset)
             is_usual = self._authenticated and HELLO < kind <= ERROR and length <= MAX_FRAME_BYTES
             if not is_usual and not self._check_header(length, kind):
                 return
@@ -192,11 +194,12 @@ class Connection(asyncio.Protocol):
                         del self._calls[request_id]
                         call[0].set_result(response)
                 elif kind == REQUEST:
-                    self._handle_request(request_id, method_id, body)
+                    self._handle_request(request_id, type_id, body)
                 elif kind == NOTIFICATION:
-                    self._handle_request(None, method_id, body)
+                    self._handle_request(None, type_id, body)
                 elif kind == ERROR:
-                    self._fail_call(request_id, RemoteError, str(body, "utf-8", "replace"))
+                    reason = str(body, "utf-8", "replace")
+                    self._fail_call(request_id, get_error_type(type_id), reason)
                 else:
                     self._check_token(body)
             except DecodeError as error:
@@ -222,9 +225,9 @@ class Connection(asyncio.Protocol):
         else:
             self._refuse_peer("wrong credentials, or those of another run")
 
-    def _handle_request(self, request_id: int | None, method_id: int, body: memoryview) -> None:
-        if (handler := self._handlers.get(method_id)) is None:
-            self._send_error(request_id, RemoteError(f"method {method_id:#x} is not served"))
+    def _handle_request(self, request_id: int | None, type_id: int, body: memoryview) -> None:
+        if (handler := self._handlers.get(type_id)) is None:
+            self._send_error(request_id, RemoteError(f"method {type_id:#x} is not served"))
             return
         method, function, takes_reply = handler
         REQUEST_COUNTS[method.name] += 1
@@ -252,23 +255,24 @@ class Connection(asyncio.Protocol):
         except Exception as error:
             self._send_error(request_id, error)
 
-    def _send(self, kind: int, request_id: int, method_id: int, message: object) -> None:
-        self._write_frame(kind, request_id, method_id, _encode_message(message))
+    def _send(self, kind: int, request_id: int, type_id: int, message: object) -> None:
+        self._write_frame(kind, request_id, type_id, _encode_message(message))
 
     def _send_error(self, request_id: int | None, error: Exception) -> None:
         if not isinstance(error, RpcError):
             logger.error("handler failed for peer %s", self.peer, exc_info=error)
         if request_id is not None:
             body = (str(error) if isinstance(error, RpcError) else repr(error)).encode()
-            self._write_frame(ERROR, request_id, 0, body)
+            type_id = error.type_id if isinstance(error, RemoteError) else 0
+            self._write_frame(ERROR, request_id, type_id, body)
 
-    def _write_frame(self, kind: int, request_id: int, method_id: int, body: bytes) -> None:
+    def _write_frame(self, kind: int, request_id: int, type_id: int, body: bytes) -> None:
         if (length := len(body)) > MAX_FRAME_BYTES:
             raise ValueError(f"message of {length} bytes exceeds {MAX_FRAME_BYTES=}")
         if self.is_closed or self._transport.is_closing():
             return
         self.traffic_bytes += _HEADER_SIZE + length
-        header = HEADER.pack(length, kind, request_id, method_id)
+        header = HEADER.pack(length, kind, request_id, type_id)
         if length < _MIN_GATHERED_BYTES:
             self._transport.write(header + body)
         else:

@@ -1,7 +1,7 @@
 """Typed RPC methods, and the errors of a call."""
 
 import zlib
-from typing import Any, Generic, Protocol, TypeVar
+from typing import Any, ClassVar, Generic, Protocol, TypeVar
 
 from stamphunt.transport.codec import create_decoder
 
@@ -23,7 +23,24 @@ class RpcTimeoutError(RpcError):
 
 
 class RemoteError(RpcError):
-    """The handler raised an exception. Raise it in a handler to reject a request unlogged."""
+    """The handler raised an exception. Raise it in a handler to reject a request unlogged.
+
+    A subclass reaches the caller as the same class, so its constructor takes only the message.
+    """
+
+    type_id: ClassVar[int] = 0
+
+    def __init_subclass__(cls) -> None:
+        cls.type_id = zlib.crc32(cls.__name__.encode())
+        _ERROR_TYPES[cls.type_id] = cls
+
+
+_ERROR_TYPES: dict[int, type[RemoteError]] = {}
+
+
+def get_error_type(type_id: int) -> type[RemoteError]:
+    """Return the subclass with `type_id`, or RemoteError if this process has not imported it."""
+    return _ERROR_TYPES.get(type_id, RemoteError)
 
 
 class Receiver(Protocol[Result_contra]):
