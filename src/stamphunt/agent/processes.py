@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from stamphunt.model.process_names import format_name
 from stamphunt.model.roles import Role
 from stamphunt.model.run import RunSpec
 from stamphunt.targets.registry import load_adapter
@@ -24,11 +25,11 @@ class Process(NamedTuple):
 
     @property
     def name(self) -> str:
-        return f"{self.kind}-{self.number}"
+        return format_name(self.kind, self.number)
 
     @property
     def node_name(self) -> str:
-        return f"{self.role}-{self.node_index}"
+        return format_name(self.role, self.node_index)
 
 
 def list_processes(spec: RunSpec) -> Iterator[Process]:

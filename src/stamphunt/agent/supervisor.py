@@ -15,6 +15,9 @@ from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.store import ABSENT
 from stamphunt.model.content import WRITER_LIMIT
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.output_files import (
+    get_log_path,
+)
 from stamphunt.model.roles import Role
 from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.task_set import TaskSet
@@ -207,7 +210,7 @@ class Supervisor:
                 self._finish_run(ConfigurationError(child.failure.error))
             self.configuration_error = self.configuration_error or child.failure.error
         if is_coordinator and child.failure_count >= _MAX_COORDINATOR_FAILURES:
-            log_path = self._context.safe_directory / "logs" / f"{child.process.node_name}.log"
+            log_path = get_log_path(self._context.safe_directory, child.process.node_name)
             self._finish_run(
                 RuntimeError(f"the coordinator failed: {child.last_error}; {log_path}")
             )

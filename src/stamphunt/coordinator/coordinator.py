@@ -22,6 +22,7 @@ from stamphunt.findings.collector import FindingCollector
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge.client import HistoryClient
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.model.verdict import RunPhase
 from stamphunt.runtime.context import NodeContext
@@ -134,7 +135,7 @@ class Coordinator:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_JUDGE_STARTUP_SECONDS):
                 for index in range(self._spec.get_node_count("checker")):
-                    while not await self._is_listening(f"judge-{index}"):
+                    while not await self._is_listening(ProcessKind.JUDGE.get_name(index)):
                         self._monitor.check_configuration()
                         await asyncio.sleep(_TICK_SECONDS / 5)
 

@@ -9,6 +9,7 @@ from stamphunt.agent.processes import Process, get_machine_index, list_processes
 from stamphunt.agent.protocol import AgentReport, CpuUsage
 from stamphunt.faults.timeline import Timeline
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.roles import Role
 from stamphunt.model.run import METADATA_PROCESS
 from stamphunt.runtime.context import NodeContext
@@ -92,7 +93,7 @@ class MachineMonitor:
             data = b""
             with contextlib.suppress(RpcError):
                 while chunk := await self._context.network.call(
-                    f"agent-{index}",
+                    ProcessKind.AGENT.get_name(index),
                     protocol.READ_INJECTIONS,
                     len(data),
                     _INJECTION_TIMEOUT_SECONDS,
@@ -111,7 +112,9 @@ class MachineMonitor:
         async def call_agent(index: int) -> list[Response]:
             with contextlib.suppress(RpcError):
                 network = self._context.network
-                return [await network.call(f"agent-{index}", method, request, timeout)]
+                return [
+                    await network.call(ProcessKind.AGENT.get_name(index), method, request, timeout)
+                ]
             return []
 
         timeout = 3 * protocol.AGENT_TIMEOUT_SECONDS
@@ -129,7 +132,10 @@ class MachineMonitor:
         async with self._locks[index]:
             try:
                 report = await self._context.network.call(
-                    f"agent-{index}", protocol.GET_REPORT, None, protocol.AGENT_TIMEOUT_SECONDS
+                    ProcessKind.AGENT.get_name(index),
+                    protocol.GET_REPORT,
+                    None,
+                    protocol.AGENT_TIMEOUT_SECONDS,
                 )
             except RpcError as error:
                 if self.is_starting or index not in self.errors:

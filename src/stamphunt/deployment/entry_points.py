@@ -23,7 +23,12 @@ from stamphunt.judge.service import JudgeService
 from stamphunt.metadata.remote import serve_metadata
 from stamphunt.metadata.sqlite import SqliteStore
 from stamphunt.model.errors import ConfigurationError
-from stamphunt.model.output_files import METADATA_FILE
+from stamphunt.model.output_files import (
+    METADATA_FILE,
+    get_log_path,
+    get_node_directory,
+)
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import Disk
 from stamphunt.targets.control import serve_replica_probe, serve_target_control
@@ -66,7 +71,7 @@ def run_process(
     send_event: Callable[[Event], None],
 ) -> int:
     process = processes[command.name]
-    log_path = run.directory / "logs" / f"{process.node_name}.log"
+    log_path = get_log_path(run.directory, process.node_name)
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     log_descriptor = os.open(log_path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
     os.dup2(log_descriptor, 1)
@@ -105,11 +110,13 @@ def _get_first_cause(error: BaseException) -> BaseException:
 
 def _create_context(run: MachineRun, process: Process) -> NodeContext:
     spec = run.spec
-    directory = run.directory / "nodes" / process.node_name
+    directory = get_node_directory(run.directory, process.node_name)
     directory.mkdir(parents=True, exist_ok=True)
     has_services = bool(load_adapter(spec.scenario.target.adapter).services)
     disk = Disk(directory, needs_volatile_disk(spec, process.role, has_services))
-    source_name = f"relay-{process.node_index}" if process.kind == "client" else process.name
+    source_name = (
+        ProcessKind.RELAY.get_name(process.node_index) if process.kind == "client" else process.name
+    )
     return run.create_context(process.name, disk, source_name)
 
 

@@ -22,6 +22,11 @@ from stamphunt.deployment.machine import MachineRun
 from stamphunt.deployment.warmup import load_all_kernels
 from stamphunt.faults.executor import FaultExecutor
 from stamphunt.faults.host_config import HostConfig
+from stamphunt.model.output_files import (
+    LOGS_DIRECTORY,
+    get_log_path,
+)
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.roles import ROLES, Role
 from stamphunt.model.run import METADATA_PROCESS
 from stamphunt.runtime.context import NodeContext
@@ -50,8 +55,10 @@ def run_agent(
     adapter.load_kernels()
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
-    (run.directory / "logs").mkdir(exist_ok=True)
-    configure_logging(run.directory / "logs" / "agent.log", f"agent-{run.index}")
+    (run.directory / LOGS_DIRECTORY).mkdir(exist_ok=True)
+    configure_logging(
+        get_log_path(run.directory, ProcessKind.AGENT), ProcessKind.AGENT.get_name(run.index)
+    )
 
     processes = {} if run.cluster else {METADATA_PROCESS: Process("metadata", 0, "coordinator", 0)}
     for process in list_processes(run.spec):
@@ -78,7 +85,7 @@ async def _serve_run(
     spawners: list[Spawner],
     watch_run: Callable[[], Awaitable[None]],
 ) -> bool:
-    name = f"agent-{run.index}"
+    name = ProcessKind.AGENT.get_name(run.index)
     context = run.create_context(name, Disk(run.directory), name)
     supervisor = Supervisor(context, processes, spawners)
     has_services = bool(load_adapter(run.spec.scenario.target.adapter).services)

@@ -21,6 +21,7 @@ from stamphunt.deployment.warmup import load_all_kernels
 from stamphunt.faults.host_config import HostConfig, load_host_config
 from stamphunt.faults.validation import check_faults
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.roles import ROLES
 from stamphunt.model.run import RunSpec
 from stamphunt.runtime.disk import Disk
@@ -131,7 +132,7 @@ async def _report_error(run: MachineRun, error: str) -> None:
 
     The node then tries again, because in a run that has begun the cause may be a passing fault.
     """
-    context = run.create_context(f"agent-{run.index}", Disk(run.directory), None)
+    context = run.create_context(ProcessKind.AGENT.get_name(run.index), Disk(run.directory), None)
     context.network.register(protocol.GET_REPORT, lambda *_: protocol.AgentReport("", {}, error))
     start_listening(context)
     await asyncio.sleep(_RETRY_DELAY_SECONDS)

@@ -13,6 +13,7 @@ from stamphunt.deployment.cluster_file import Cluster
 from stamphunt.faults.validation import use_real_disk_faults
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.layout import Layout
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.roles import ROLES, Role
 from stamphunt.model.run import METADATA_PROCESS, Endpoint, RunSpec
 from stamphunt.model.scenario import Contract, Scenario
@@ -142,7 +143,8 @@ def _assign_machines(spec: RunSpec, cluster: Cluster) -> RunSpec:
         spec, machine_names=tuple(item.name for item in machines), machine_indexes=machine_indexes
     )
     endpoints = {
-        f"agent-{index}": Endpoint(item.address, item.port) for index, item in enumerate(machines)
+        ProcessKind.AGENT.get_name(index): Endpoint(item.address, item.port)
+        for index, item in enumerate(machines)
     }
     next_ports = [item.port for item in machines]
     for process in list_processes(spec):

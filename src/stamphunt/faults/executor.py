@@ -27,6 +27,9 @@ from stamphunt.faults.protocol import (
 )
 from stamphunt.faults.validation import list_local_nodes
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.output_files import (
+    FAULTS_DIRECTORY,
+)
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import replace_file
 from stamphunt.transport.method import RemoteError
@@ -59,7 +62,7 @@ class FaultExecutor:
         has_services: bool,
     ) -> None:
         self._spec = context.spec
-        self._directory = context.safe_directory / "faults"
+        self._directory = context.safe_directory / FAULTS_DIRECTORY
         self._table_prefix = partition.get_table_prefix(context.spec.endpoints[context.name])
         self._nodes = {
             node: NodeFaults(context, *node, host_config, processes, has_services)

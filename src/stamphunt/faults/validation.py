@@ -9,6 +9,7 @@ from stamphunt.faults.actions.partition import build_ruleset, is_local_run, load
 from stamphunt.faults.host_config import HookName, Hooks, HostConfig
 from stamphunt.faults.protocol import FaultError, FaultOrder
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.roles import ROLES, Role
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import FaultAction, FaultSettings, Scenario
@@ -139,7 +140,10 @@ def _check_own_node(spec: RunSpec, fault: FaultSettings, index: int, hooks: Hook
             raise FaultError(f"a loop file system for real disk faults failed: {obstacle}")
     elif fault.action == "partition" and not hooks.has_hook("partition"):
         host = spec.endpoints[spec.get_agent_name(fault.role, index)].host
-        agents = [spec.endpoints[f"agent-{number}"] for number in range(len(spec.machine_names))]
+        agents = [
+            spec.endpoints[ProcessKind.AGENT.get_name(number)]
+            for number in range(len(spec.machine_names))
+        ]
         if not is_local_run(spec) and [agent.host for agent in agents].count(host) > 1:
             raise FaultError(f"several machines share the address {host}")
         order = FaultOrder(id="check", settings=fault, index=index)

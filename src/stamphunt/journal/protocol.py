@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.transport.method import Method
 
 BLOCK_RECORDS = 4096  # the unit of compression
@@ -11,7 +12,7 @@ SegmentId = tuple[int, int]  # shard, epoch
 
 
 def get_node_name(node: int) -> str:
-    return f"journal-{node}"
+    return ProcessKind.JOURNAL.get_name(node)
 
 
 def list_nodes_from(first: int, node_count: int) -> list[int]:

@@ -16,6 +16,7 @@ from stamphunt.judge.results import BlockStates, concatenate_states
 from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.model.explanation import BlockExplanation
 from stamphunt.model.findings import Operation
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.records import RecordKind, make_control_record
 from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.method import (
@@ -74,7 +75,9 @@ class HistoryClient:
         while True:
             node = self._nodes[shard]
             try:
-                return await self._call_judge(f"judge-{node}", method, request, timeout, factor)
+                return await self._call_judge(
+                    ProcessKind.JUDGE.get_name(node), method, request, timeout, factor
+                )
             except RpcError as error:
                 if isinstance(error, RemoteError) and not isinstance(error, JudgeUnavailableError):
                     raise
@@ -159,7 +162,10 @@ class HistoryClient:
             with suppress(RpcError):
                 request = shard, self._positions[shard]
                 await self._network.call(
-                    f"judge-{node}", protocol.GET_STATUS, request, _PING_TIMEOUT_SECONDS
+                    ProcessKind.JUDGE.get_name(node),
+                    protocol.GET_STATUS,
+                    request,
+                    _PING_TIMEOUT_SECONDS,
                 )
                 self._nodes[shard] = node
 

@@ -1,5 +1,7 @@
 """The names in a run's output directory."""
 
+from pathlib import Path
+
 SPEC_FILE = "run.json"
 STATUS_FILE = "status.json"
 VERDICT_FILE = "verdict.json"
@@ -8,4 +10,17 @@ SAMPLES_FILE = "samples.jsonl"
 INJECTIONS_FILE = "injections.jsonl"
 METADATA_FILE = "metadata.sqlite"
 CLUSTER_LINK = "cluster.toml"
+REPORT_FILE = "report.html"
+JUNIT_FILE = "junit.xml"
 VERIFY_DIRECTORY = "verify"
+LOGS_DIRECTORY = "logs"
+NODES_DIRECTORY = "nodes"
+FAULTS_DIRECTORY = "faults"
+
+
+def get_log_path(machine_directory: Path, node_name: str) -> Path:
+    return machine_directory / LOGS_DIRECTORY / f"{node_name}.log"
+
+
+def get_node_directory(machine_directory: Path, node_name: str) -> Path:
+    return machine_directory / NODES_DIRECTORY / node_name

@@ -16,12 +16,13 @@ from msgspec import Struct
 
 from stamphunt.model.content import FIRST_CLIENT_WRITER
 from stamphunt.model.layout import Layout
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.roles import Role
 from stamphunt.model.scenario import Contract, Scenario
 
 FORMAT_VERSION = 1
-COORDINATOR = "coordinator-0"
-METADATA_PROCESS = "metadata-0"  # serves the SQLite store of a local run
+COORDINATOR = ProcessKind.COORDINATOR.get_name(0)
+METADATA_PROCESS = ProcessKind.METADATA.get_name(0)  # serves the SQLite store of a local run
 
 
 class Endpoint(Struct, frozen=True, array_like=True):
@@ -51,7 +52,7 @@ class RunSpec(Struct, frozen=True, kw_only=True):
         }[role]
 
     def get_agent_name(self, role: Role, index: int) -> str:
-        return f"agent-{self.machine_indexes[role][index]}"
+        return ProcessKind.AGENT.get_name(self.machine_indexes[role][index])
 
     def make_writer(self, host_index: int, counter: int) -> int:
         """Return the ID of the client process that a host starts as its `counter`-th."""

@@ -14,6 +14,7 @@ from stamphunt.model.content import MISSING, UNREADABLE
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.layout import Layout, split_address
 from stamphunt.model.placement import Placement
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.runtime.context import NodeContext
 from stamphunt.stamp.blocks import generate_block, identify_bytes
 from stamphunt.targets import control_protocol as protocol
@@ -43,7 +44,10 @@ _CALL_TIMEOUT_SECONDS = 10.0
 class TargetControl:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._hosts = [f"bulk-{index}" for index in range(context.spec.get_node_count("client"))]
+        self._hosts = [
+            ProcessKind.BULK.get_name(index)
+            for index in range(context.spec.get_node_count("client"))
+        ]
         self._placement: Placement | None = None
 
     async def prepare(self) -> None:

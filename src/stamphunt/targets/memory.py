@@ -15,7 +15,11 @@ from msgspec import Struct
 
 from stamphunt.model.arrays import ByteArray, Int64Array
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.output_files import (
+    get_node_directory,
+)
 from stamphunt.model.placement import Placement
+from stamphunt.model.process_names import format_name
 from stamphunt.model.scenario import Contract, Scenario
 from stamphunt.runtime.context import NodeContext
 from stamphunt.targets.directory import DirectoryReplicaReader
@@ -38,7 +42,8 @@ class MemoryTarget(Target):
         super().__init__(context)
         layout = context.spec.layout
         directory = get_options(context.spec.scenario).directory
-        self._root = Path(directory) if directory else context.safe_directory / "nodes" / "server-0"
+        default_root = get_node_directory(context.safe_directory, format_name("server", 0))
+        self._root = Path(directory) if directory else default_root
         self._file_sizes = {
             self._root / layout.get_path(file_index): layout.file_size
             for file_index in range(layout.file_count + 1)

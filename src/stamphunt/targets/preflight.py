@@ -14,6 +14,7 @@ from stamphunt.model.content import MISSING, UNREADABLE, WRITER_LIMIT, ZEROS, ma
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.layout import make_address, split_address
 from stamphunt.model.placement import Placement
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.tasks import gather_results
 from stamphunt.targets import control_protocol as protocol
@@ -106,7 +107,7 @@ class _Preflight:
         loop = asyncio.get_running_loop()
         # A store may acknowledge a write before its last replica has it.
         deadline = loop.time() + min(self._spec.contract.heal_window, _MAX_REPLICATION_SECONDS)
-        name = f"scanner-{server}"
+        name = ProcessKind.SCANNER.get_name(server)
         while (
             content := await self._call_process(name, protocol.READ_REPLICA, address)
         ) != expected:
@@ -139,7 +140,7 @@ class _Preflight:
         self, client_index: int, method: Method[Request, Reply[T]], request: Request
     ) -> T:
         host_index = client_index % self._spec.get_node_count("client")
-        return await self._call_process(f"bulk-{host_index}", method, request)
+        return await self._call_process(ProcessKind.BULK.get_name(host_index), method, request)
 
     async def _call_process(
         self, name: str, method: Method[Request, Reply[T]], request: Request

@@ -6,6 +6,7 @@ import random
 import time
 
 from stamphunt.model.placement import Placement
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.scenario import MIB
 from stamphunt.runtime.context import NodeContext
 from stamphunt.targets.protocol import Session, Target
@@ -117,7 +118,9 @@ class _Client:
         delay = 0.02
         while True:
             try:
-                connection = await self._context.network.connect(f"relay-{self._host_index}")
+                connection = await self._context.network.connect(
+                    ProcessKind.RELAY.get_name(self._host_index)
+                )
             except ConnectError:
                 await asyncio.sleep(delay * random.uniform(0.5, 1.5))
                 delay = min(1.5 * delay, 1.0)

@@ -19,6 +19,7 @@ import numpy as np
 from stamphunt.journal.client import JournalClient
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.placement import Placement
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.records import RECORD_DTYPE, RECORD_SIZE, RecordKind
 from stamphunt.model.run import COORDINATOR
 from stamphunt.runtime.context import NodeContext
@@ -250,7 +251,7 @@ class Relay:
 
     async def _connect_next_relay(self) -> None:
         host_count = self._context.spec.scenario.workload.host_count
-        name = f"relay-{(self._context.index + 1) % host_count}"
+        name = ProcessKind.RELAY.get_name((self._context.index + 1) % host_count)
         while True:
             try:
                 self._next_relay = await self._context.network.get_connection(name)

@@ -21,6 +21,7 @@ from stamphunt.audit.worker.comparison import Comparator, DisturbedError
 from stamphunt.audit.worker.observation import Generation, Observation
 from stamphunt.audit.worker.sources import SourceError, create_handle
 from stamphunt.model.arrays import Int64Array
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.transport.method import RpcError
 
@@ -98,7 +99,7 @@ class Rounds:
         context = self._comparator.context
         for index in range(context.spec.get_node_count("server")):
             with suppress(RpcError):
-                await context.network.get_connection(f"scanner-{index}")
+                await context.network.get_connection(ProcessKind.SCANNER.get_name(index))
 
     def _is_audited(self, event: FaultEvent) -> bool:
         if event.end_seconds is None or self._collected_seconds < event.end_seconds:

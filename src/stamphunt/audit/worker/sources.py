@@ -18,6 +18,7 @@ from stamphunt.audit.protocol import (
 from stamphunt.audit.scope import Extents, Scope, Units
 from stamphunt.audit.worker.judges import TrafficCounter
 from stamphunt.model.arrays import Int64Array
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.run import RunSpec
 from stamphunt.runtime.tasks import gather_results
 from stamphunt.transport.method import Method, Request, Response, RpcError
@@ -41,11 +42,11 @@ class Source:
 
     @classmethod
     def from_server(cls, spec: RunSpec, index: int) -> "Source":
-        return cls(f"scanner-{index}", spec.server_names[index])
+        return cls(ProcessKind.SCANNER.get_name(index), spec.server_names[index])
 
     @classmethod
     def from_host(cls, index: int) -> "Source":
-        return cls(f"bulk-{index}", f"client host {index}")
+        return cls(ProcessKind.BULK.get_name(index), f"client host {index}")
 
 
 def create_handle(slot: int | None = None) -> Handle:

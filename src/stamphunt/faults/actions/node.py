@@ -18,6 +18,10 @@ from stamphunt.faults.actions.loop_disk import LoopDisk, compute_image_size
 from stamphunt.faults.host_config import HostConfig
 from stamphunt.faults.protocol import FaultError, FaultOrder, ProcessControl
 from stamphunt.faults.validation import has_real_disk, is_external
+from stamphunt.model.output_files import (
+    get_node_directory,
+)
+from stamphunt.model.process_names import format_name
 from stamphunt.model.roles import Role
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import QUOTA_FILE
@@ -35,7 +39,7 @@ class NodeFaults:
     ) -> None:
         spec = self._spec = context.spec
         self._run_directory = context.safe_directory
-        self._directory = context.safe_directory / "nodes" / f"{role}-{index}"
+        self._directory = get_node_directory(context.safe_directory, format_name(role, index))
         self._processes = processes
         self._is_external = is_external(role, has_services)
         hooks = host_config.get_hooks(spec, role, index, self._is_external)

@@ -17,6 +17,7 @@ from stamphunt.judge.client import HistoryClient
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.layout import make_address, split_address
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.records import RecordKind, make_control_record
 from stamphunt.model.scenario import MIB
 from stamphunt.model.timeline import FaultView
@@ -146,7 +147,7 @@ class _ExtentScheduler:
         return start
 
     async def _run_worker(self, host_index: int) -> None:
-        network, name = self._context.network, f"bulk-{host_index}"
+        network, name = self._context.network, ProcessKind.BULK.get_name(host_index)
         session_id = None
         while True:
             start = None
@@ -231,7 +232,10 @@ async def _close_session(context: NodeContext, host_index: int, session_id: int)
     while True:
         try:
             return await context.network.call(
-                f"bulk-{host_index}", CLOSE_SESSION, session_id, _CALL_TIMEOUT_SECONDS
+                ProcessKind.BULK.get_name(host_index),
+                CLOSE_SESSION,
+                session_id,
+                _CALL_TIMEOUT_SECONDS,
             )
         except RpcError as error:
             # A process listens until it dies. One that only does not answer may still write.

@@ -18,6 +18,7 @@ from stamphunt.model.arrays import RecordArray
 from stamphunt.model.content import PREFILL_STAMP, ZEROS
 from stamphunt.model.layout import BLOCK_MASK
 from stamphunt.model.placement import Placement
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.records import RecordKind
 from stamphunt.model.run import COORDINATOR
 from stamphunt.runtime.context import NodeContext
@@ -146,9 +147,9 @@ class SpotChecker:
         if self._is_enabled and self._placement is not None:
             for hop, servers in zip(self._next_hops, self._placement.replica_sets, strict=True):
                 if hop == self._host_index:
-                    names.update(f"scanner-{server}" for server in servers)
+                    names.update(ProcessKind.SCANNER.get_name(server) for server in servers)
                 else:
-                    names.add(f"relay-{hop}")
+                    names.add(ProcessKind.RELAY.get_name(hop))
         return names
 
     def add_upcoming_writes(self, writes: list[Hint]) -> None:
@@ -202,7 +203,7 @@ class SpotChecker:
 
     async def _forward_checks(self, host_index: int, requests: list[CheckRequest]) -> None:
         with contextlib.suppress(RpcError):
-            connection = await self._network.get_connection(f"relay-{host_index}")
+            connection = await self._network.get_connection(ProcessKind.RELAY.get_name(host_index))
             connection.notify(FORWARD_CHECKS, requests)
 
     async def _check_range(self, check: _Check) -> None:

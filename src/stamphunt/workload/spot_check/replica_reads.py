@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Sequence
 
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.targets.spot_reader import READ_CACHED, BlockRange
 from stamphunt.transport.method import RpcError
 from stamphunt.transport.network import Network
@@ -58,7 +59,7 @@ class ReplicaReads:
     async def _call_scanner(self, server: int, ranges: list[BlockRange]) -> list[list[int]]:
         try:
             return await self._network.call(
-                f"scanner-{server}", READ_CACHED, ranges, _CALL_TIMEOUT_SECONDS
+                ProcessKind.SCANNER.get_name(server), READ_CACHED, ranges, _CALL_TIMEOUT_SECONDS
             )
         except RpcError as error:
             logger.debug("spot check on server=%d failed: %s", server, error)
