@@ -39,8 +39,8 @@ def read_calls(directory):
 )
 async def test_action_runs_its_hooks(tmp_path, action, expected):
     spec = create_fault_spec(BRIEF | {"action": action})
-    async with start_fault_rig(spec, tmp_path, write_config(tmp_path), False, 1) as rig:
-        event = await rig.wait_for_end(0)
+    async with start_fault_rig(spec, tmp_path, write_config(tmp_path), False, 1) as harness:
+        event = await harness.wait_for_end(0)
         assert (event.confirmed, event.error) == (True, "")
         assert read_calls(tmp_path) == expected
 
@@ -57,17 +57,17 @@ async def test_action_runs_its_hooks(tmp_path, action, expected):
 )
 async def test_overlapping_faults_share_one_server_state(tmp_path, lasting, brief, expected):
     spec = create_fault_spec(FOREVER | {"action": lasting}, BRIEF | {"action": brief})
-    async with start_fault_rig(spec, tmp_path, write_config(tmp_path), False) as rig:
-        await rig.wait_for_event(0)
-        rig.elapsed_seconds = 1
-        await rig.wait_for_end(1)
+    async with start_fault_rig(spec, tmp_path, write_config(tmp_path), False) as harness:
+        await harness.wait_for_event(0)
+        harness.elapsed_seconds = 1
+        await harness.wait_for_end(1)
     assert read_calls(tmp_path) == expected
 
 
 async def test_failed_hook_leaves_the_event_unconfirmed_with_its_output(tmp_path):
     config = write_config(tmp_path, "[servers.server-1]\nkill = 'echo no such brick >&2; exit 3'")
-    async with start_fault_rig(create_fault_spec(FOREVER), tmp_path, config, False) as rig:
-        event = await rig.wait_for_end(0)
+    async with start_fault_rig(create_fault_spec(FOREVER), tmp_path, config, False) as harness:
+        event = await harness.wait_for_end(0)
     assert not event.confirmed
     assert "hook kill" in event.error and "code 3: no such brick" in event.error
     assert read_calls(tmp_path) == "restart heal"
@@ -76,10 +76,10 @@ async def test_failed_hook_leaves_the_event_unconfirmed_with_its_output(tmp_path
 async def test_event_stays_open_while_its_server_is_not_back(tmp_path, monkeypatch):
     monkeypatch.setattr("stamphunt.faults.executor._UNDO_RETRY_DELAYS_SECONDS", (0.01,))
     config = write_config(tmp_path, "[servers.1]\nrestart = ['test', '-e', 'repaired']")
-    async with start_fault_rig(create_fault_spec(BRIEF), tmp_path, config, False, 1) as rig:
-        await rig.wait_for_event(0)
-        await rig.injector.wait_until_idle()
-        [event] = rig.timeline.get_events()
+    async with start_fault_rig(create_fault_spec(BRIEF), tmp_path, config, False, 1) as harness:
+        await harness.wait_for_event(0)
+        await harness.injector.wait_until_idle()
+        [event] = harness.timeline.get_events()
         assert event.end_seconds is None and "hook restart" in event.error
         (tmp_path / "repaired").touch()
     assert read_calls(tmp_path) == "kill heal"
@@ -87,18 +87,18 @@ async def test_event_stays_open_while_its_server_is_not_back(tmp_path, monkeypat
 
 async def test_restarted_agent_runs_the_undoing_hooks(tmp_path):
     spec = create_fault_spec(FOREVER | {"action": "pause"})
-    async with start_fault_rig(spec, tmp_path, write_config(tmp_path), False) as rig:
-        await rig.wait_for_event(0)
-        await rig.crash_agent()
-        await rig.start_agent()
-        await rig.wait_for_end(0)
+    async with start_fault_rig(spec, tmp_path, write_config(tmp_path), False) as harness:
+        await harness.wait_for_event(0)
+        await harness.crash_agent()
+        await harness.start_agent()
+        await harness.wait_for_end(0)
     assert read_calls(tmp_path) == "pause resume heal"
 
 
 async def test_exit_names_a_server_that_is_still_faulted(tmp_path, capsys):
     config = write_config(tmp_path, "[servers.1]\nrestart = 'false'")
-    async with start_fault_rig(create_fault_spec(FOREVER), tmp_path, config, False) as rig:
-        await rig.wait_for_event(0)
+    async with start_fault_rig(create_fault_spec(FOREVER), tmp_path, config, False) as harness:
+        await harness.wait_for_event(0)
     assert "server 1 is still faulted: hook restart" in capsys.readouterr().err
 
 
@@ -107,10 +107,10 @@ async def test_partition_of_a_cluster_machine_records_all_of_its_servers(tmp_pat
     hook = "'echo $STAMPHUNT_ROLE $STAMPHUNT_DIRECTION >> calls-$STAMPHUNT_INDEX'"
     config = write_config(tmp_path, f"[network]\npartition = {hook}\nreconnect = {hook}")
     spec = create_fault_spec(BRIEF | {"action": "partition", "direction": "inbound"})
-    async with start_fault_rig(spec, tmp_path, config, True, 1) as rig:
-        await rig.wait_for_event(0)
-        await rig.injector.wait_until_idle()
-        events = rig.timeline.get_events()
+    async with start_fault_rig(spec, tmp_path, config, True, 1) as harness:
+        await harness.wait_for_event(0)
+        await harness.injector.wait_until_idle()
+        events = harness.timeline.get_events()
     assert sorted(event.index for event in events) == [0, 1, 2]
     assert all(event.confirmed and event.end_seconds for event in events)
     assert read_calls(tmp_path) == "server inbound server inbound"

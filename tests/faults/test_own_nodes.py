@@ -16,9 +16,9 @@ FOREVER = {"at": 0, "nodes": [0], "duration": "forever"}
 BRIEF = {"at": 1, "nodes": [0], "duration": 0.05}
 
 
-def get_affected_processes(rig):
+def get_affected_processes(harness):
     names = [name for names in NODE_PROCESSES.values() for name in names]
-    states = {name: rig.processes.get_state(name) for name in names}
+    states = {name: harness.processes.get_state(name) for name in names}
     return {name: state for name, state in states.items() if state != "running"}
 
 
@@ -35,20 +35,20 @@ def get_affected_processes(rig):
     ],
 )
 async def test_fault_hits_its_processes_and_is_undone_on_exit(tmp_path, fault, expected):
-    async with start_fault_rig(create_fault_spec(FOREVER | fault), tmp_path) as rig:
-        await rig.wait_for_event(0)
-        await wait_until(lambda: get_affected_processes(rig) == expected)
-        await rig.injector.wait_until_idle()
-        assert rig.timeline.get_events()[0].end_seconds is None
-        await rig.executor.close()
-        await wait_until(lambda: not get_affected_processes(rig))
+    async with start_fault_rig(create_fault_spec(FOREVER | fault), tmp_path) as harness:
+        await harness.wait_for_event(0)
+        await wait_until(lambda: get_affected_processes(harness) == expected)
+        await harness.injector.wait_until_idle()
+        assert harness.timeline.get_events()[0].end_seconds is None
+        await harness.executor.close()
+        await wait_until(lambda: not get_affected_processes(harness))
 
 
 async def test_client_fault_hits_one_client_of_the_host(tmp_path):
     spec = create_fault_spec(FOREVER | {"role": "client", "process": "client"})
-    async with start_fault_rig(spec, tmp_path) as rig:
-        await rig.wait_for_event(0)
-        assert list(get_affected_processes(rig)) in (["client-0"], ["client-2"])
+    async with start_fault_rig(spec, tmp_path) as harness:
+        await harness.wait_for_event(0)
+        assert list(get_affected_processes(harness)) in (["client-0"], ["client-2"])
 
 
 @pytest.mark.parametrize(
@@ -67,13 +67,13 @@ async def test_client_fault_hits_one_client_of_the_host(tmp_path):
 async def test_end_of_a_fault_does_not_undo_an_overlapping_one(tmp_path, lasting, brief, expected):
     spec = create_fault_spec(FOREVER | {"action": lasting}, BRIEF | {"action": brief})
     disk = Disk(tmp_path / "nodes" / "server-0")
-    async with start_fault_rig(spec, tmp_path) as rig:
-        await rig.wait_for_event(0)
-        rig.elapsed_seconds = 1
-        event = await rig.wait_for_end(1)
+    async with start_fault_rig(spec, tmp_path) as harness:
+        await harness.wait_for_event(0)
+        harness.elapsed_seconds = 1
+        event = await harness.wait_for_end(1)
         assert (event.confirmed, event.error) == (True, "")
-        await rig.wait_for_state("server-0", expected)
-        assert rig.processes.get_state("scanner-0") == "running"
+        await harness.wait_for_state("server-0", expected)
+        assert harness.processes.get_state("scanner-0") == "running"
         assert disk.is_over_quota() == (lasting == "fill_disk")
     assert not disk.is_over_quota()
 
@@ -84,82 +84,84 @@ async def test_wipe_empties_only_its_node_and_follows_no_link(tmp_path):
         (tmp_path / "nodes" / name / "files" / "f0").touch()
     (tmp_path / "nodes/server-0/link").symlink_to(tmp_path / "nodes/server-1")
     spec = create_fault_spec(BRIEF | {"action": "wipe_disk", "heal_window": 77})
-    async with start_fault_rig(spec, tmp_path, elapsed_seconds=1) as rig:
-        assert (await rig.wait_for_end(0)).heal_window_seconds == 77
-        assert not get_affected_processes(rig)
+    async with start_fault_rig(spec, tmp_path, elapsed_seconds=1) as harness:
+        assert (await harness.wait_for_end(0)).heal_window_seconds == 77
+        assert not get_affected_processes(harness)
     assert not list((tmp_path / "nodes/server-0").iterdir())
     assert (tmp_path / "nodes/server-1/files/f0").exists()
 
 
 async def test_fault_does_not_start_before_it_is_recorded(tmp_path):
-    async with start_fault_rig(create_fault_spec(FOREVER | {"at": 1}), tmp_path) as rig:
-        store, attempts = rig.coordinator.metadata, []
+    async with start_fault_rig(create_fault_spec(FOREVER | {"at": 1}), tmp_path) as harness:
+        store, attempts = harness.coordinator.metadata, []
 
         async def refuse_swap(*arguments):
             attempts.append(arguments)
             raise MetadataUnavailableError("no quorum")
 
         store.compare_and_swap = refuse_swap
-        rig.elapsed_seconds = 1
+        harness.elapsed_seconds = 1
         await wait_until(lambda: len(attempts) >= 4)
-        assert not get_affected_processes(rig)
+        assert not get_affected_processes(harness)
         del store.compare_and_swap
-        await rig.wait_for_state("server-0", "dead")
+        await harness.wait_for_state("server-0", "dead")
 
 
 async def test_fault_ends_without_the_coordinator_and_is_not_repeated(tmp_path):
     spec = create_fault_spec({"at": 0, "nodes": [1], "duration": 1.0})
-    async with start_fault_rig(spec, tmp_path) as rig:
-        await rig.wait_for_event(0)
-        await rig.stop_coordinator()
-        await rig.wait_for_state("server-1", "running")
-        pid = rig.processes.processes["server-1"].pid
-        await rig.start_coordinator()
-        await rig.injector.wait_until_idle()
-        [event] = rig.timeline.get_events()
+    async with start_fault_rig(spec, tmp_path) as harness:
+        await harness.wait_for_event(0)
+        await harness.stop_coordinator()
+        await harness.wait_for_state("server-1", "running")
+        pid = harness.processes.processes["server-1"].pid
+        await harness.start_coordinator()
+        await harness.injector.wait_until_idle()
+        [event] = harness.timeline.get_events()
         assert event.confirmed and event.end_seconds is not None
-        assert rig.processes.processes["server-1"].pid == pid
+        assert harness.processes.processes["server-1"].pid == pid
 
 
 async def test_run_clock_does_not_count_an_outage_of_the_coordinator(tmp_path):
-    async with start_fault_rig(create_fault_spec(), tmp_path) as rig:
-        event = await rig.timeline.begin_event(
+    async with start_fault_rig(create_fault_spec(), tmp_path) as harness:
+        event = await harness.timeline.begin_event(
             action="external", role="metadata", index=0, planned=False
         )
-        event = await rig.timeline.end_event(event.id)
-        earlier_timeline = rig.timeline
-        await rig.stop_coordinator()
+        event = await harness.timeline.end_event(event.id)
+        earlier_timeline = harness.timeline
+        await harness.stop_coordinator()
         await asyncio.sleep(0.5)
-        await rig.start_coordinator()
-        assert rig.timeline.get_events() == [event]
-        assert event.end_seconds <= rig.timeline.get_time() <= earlier_timeline.get_time() - 0.45
+        await harness.start_coordinator()
+        assert harness.timeline.get_events() == [event]
+        assert (
+            event.end_seconds <= harness.timeline.get_time() <= earlier_timeline.get_time() - 0.45
+        )
 
 
 async def test_restarted_agent_undoes_what_its_predecessor_left(tmp_path):
     spec = create_fault_spec(FOREVER | {"action": "fill_disk"})
     disk = Disk(tmp_path / "nodes" / "server-0")
-    async with start_fault_rig(spec, tmp_path) as rig:
-        await rig.wait_for_event(0)
-        await rig.crash_agent()
+    async with start_fault_rig(spec, tmp_path) as harness:
+        await harness.wait_for_event(0)
+        await harness.crash_agent()
         assert disk.is_over_quota()
-        await rig.start_agent()
-        await rig.wait_for_end(0)
+        await harness.start_agent()
+        await harness.wait_for_end(0)
         assert not disk.is_over_quota()
 
 
 async def test_event_stays_open_if_its_agent_is_gone(tmp_path, monkeypatch):
     monkeypatch.setattr("stamphunt.faults.injector._SILENT_AGENT_TIMEOUT_SECONDS", 0.1)
-    async with start_fault_rig(create_fault_spec(BRIEF), tmp_path) as rig:
-        await rig.crash_agent()
-        rig.elapsed_seconds = 1
-        await rig.wait_for_event(0, lambda _: True)
-        await rig.injector.wait_until_idle()
-        [event] = rig.timeline.get_events()
+    async with start_fault_rig(create_fault_spec(BRIEF), tmp_path) as harness:
+        await harness.crash_agent()
+        harness.elapsed_seconds = 1
+        await harness.wait_for_event(0, lambda _: True)
+        await harness.injector.wait_until_idle()
+        [event] = harness.timeline.get_events()
         assert (event.confirmed, event.end_seconds) == (False, None)
 
 
 async def test_agent_refuses_an_order_that_the_scenario_lacks(tmp_path):
-    async with start_fault_rig(create_fault_spec(BRIEF), tmp_path) as rig:
+    async with start_fault_rig(create_fault_spec(BRIEF), tmp_path) as harness:
         order = FaultOrder(id="9-0-0", settings=FaultSettings(action="wipe_disk"), index=0)
         with pytest.raises(RemoteError, match="not in the scenario"):
-            await rig.coordinator.network.call("agent-0", RUN_FAULT, (order, FaultStatus()), 30)
+            await harness.coordinator.network.call("agent-0", RUN_FAULT, (order, FaultStatus()), 30)

@@ -50,31 +50,31 @@ async def test_loop_disk_fills_up_loses_unsynced_writes_and_is_remounted(request
     check_faults(spec, 0, HostConfig(), has_services=True)
     assert not needs_volatile_disk(spec, "server", has_services=True)
     directory = tmp_path / "nodes" / "server-0"
-    async with start_fault_rig(spec, tmp_path) as rig:
+    async with start_fault_rig(spec, tmp_path) as harness:
         assert not os.path.ismount(tmp_path / "nodes" / "checker-0")
         write_synced(directory / "large", bytes(1 << 20))
         write_synced(directory / "data", b"synced")
         with (directory / "data").open("r+b") as stream:
             stream.write(b"cached")
-        rig.elapsed_seconds = 1
-        assert (await rig.wait_for_end(0)).error == ""
+        harness.elapsed_seconds = 1
+        assert (await harness.wait_for_end(0)).error == ""
         assert (directory / "data").read_bytes() == b"synced"
 
-        rig.elapsed_seconds = 2
-        await rig.wait_for_event(1)
+        harness.elapsed_seconds = 2
+        await harness.wait_for_event(1)
         assert is_full(directory) and not is_full(tmp_path / "nodes" / "server-1")
         (directory / "large").unlink()
         sync_directory(directory)  # ext4 frees the blocks at the commit
         await wait_until(lambda: os.statvfs(directory).f_bavail == 0)
         assert is_full(directory)
-        rig.elapsed_seconds = 3
-        assert (await rig.wait_for_end(2)).error == ""
+        harness.elapsed_seconds = 3
+        assert (await harness.wait_for_end(2)).error == ""
         assert is_full(directory)
 
-        await rig.executor.close()
+        await harness.executor.close()
         assert not list(directory.iterdir())
-        await rig.crash_agent()
-        await rig.start_agent()
+        await harness.crash_agent()
+        await harness.start_agent()
         assert (directory / "data").read_bytes() == b"synced" and not is_full(directory)
 
 
@@ -88,8 +88,8 @@ async def test_filler_fills_only_the_named_file_system(request, tmp_path):
         check_faults(create_fault_spec({"at": 0, "action": "fill_disk"}), 0, config, False)
     spec = create_fault_spec(FOREVER | {"action": "fill_disk"})
     check_faults(spec, 0, config, has_services=False)
-    async with start_fault_rig(spec, tmp_path, config, has_services=False) as rig:
-        await rig.wait_for_event(0)
+    async with start_fault_rig(spec, tmp_path, config, has_services=False) as harness:
+        await harness.wait_for_event(0)
         assert os.statvfs(brick).f_bfree == 0 and not is_full(other)
     assert not list(brick.iterdir()) and not is_full(brick)
     with pytest.raises(FaultError, match="is the file system of"):
@@ -137,8 +137,8 @@ async def test_local_partition_drops_the_packets_of_one_node(
     endpoints = spec.endpoints
     cut = Link(endpoints["relay-0"], endpoints["server-0"])
     intact = Link(endpoints["relay-0"], endpoints["server-1"])
-    async with start_fault_rig(spec, tmp_path, elapsed_seconds=1) as rig:
-        await rig.wait_for_event(0)
+    async with start_fault_rig(spec, tmp_path, elapsed_seconds=1) as harness:
+        await harness.wait_for_event(0)
         assert cut.get_open_directions() == expected
         assert intact.get_open_directions() == (True, True)
     assert not list_tables()

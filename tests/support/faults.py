@@ -149,15 +149,15 @@ async def start_fault_rig(
     spec, directory, host_config=None, has_services=True, elapsed_seconds=0.0
 ):
     metadata = start_metadata_store(spec, directory)
-    rig = FaultRig(spec, directory, host_config or HostConfig(), has_services)
-    rig.elapsed_seconds = elapsed_seconds
+    harness = FaultRig(spec, directory, host_config or HostConfig(), has_services)
+    harness.elapsed_seconds = elapsed_seconds
     try:
-        await rig.start_agent()
-        await rig.start_coordinator()
-        yield rig
-        await rig.stop_coordinator()
+        await harness.start_agent()
+        await harness.start_coordinator()
+        yield harness
+        await harness.stop_coordinator()
     finally:
-        await rig.executor.close()
-        await rig.processes.kill(list(rig.processes.processes))
-        rig.agent.network.close()
+        await harness.executor.close()
+        await harness.processes.kill(list(harness.processes.processes))
+        harness.agent.network.close()
         metadata.close()

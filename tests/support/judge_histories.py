@@ -111,8 +111,8 @@ class RandomHistory(History):
         rng, store = self._rng, self._store
         store.advance()
         choice = rng.random()
-        has_room = len(self._reads) + len(self._open_writes) < self._concurrency
-        if choice < 0.42 and has_room:
+        has_capacity = len(self._reads) + len(self._open_writes) < self._concurrency
+        if choice < 0.42 and has_capacity:
             self._begin_operation(is_write=choice < 0.18)
         elif choice < 0.66 and self._reads:
             self._end_random_read()

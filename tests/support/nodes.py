@@ -69,7 +69,7 @@ def create_context(spec, name, directory, node_name=None, volatile=False):
         network=network,
         metadata=RemoteStore(network, METADATA_OWNER),
         disk=Disk(data_directory, volatile),
-        safe_directory=directory,
+        machine_directory=directory,
     )
 
 

@@ -45,8 +45,8 @@ class TargetRig:
 async def start_target_rig(spec, directory):
     adapter = load_adapter(spec.scenario.target.adapter)
     services = {service.name: service for service in adapter.services}
-    rig = TargetRig(spec, directory)
-    networks, tasks = [start_metadata_store(spec, directory), rig.coordinator.network], []
+    harness = TargetRig(spec, directory)
+    networks, tasks = [start_metadata_store(spec, directory), harness.coordinator.network], []
     for name in spec.endpoints:
         kind, _, index = name.rpartition("-")
         if kind == "metadata":
@@ -58,11 +58,11 @@ async def start_target_rig(spec, directory):
             tasks.append(asyncio.create_task(services[kind].run(context)))
             await asyncio.sleep(0)
         else:
-            target = rig.targets[name] = adapter(context)
+            target = harness.targets[name] = adapter(context)
             (serve_target_control if kind == "bulk" else serve_replica_probe)(context, target)
         context.network.listen(name)
     try:
-        yield rig
+        yield harness
     finally:
         for task in tasks:
             task.cancel()

@@ -195,7 +195,7 @@ class _ScriptedSession:
         pass
 
 
-class LoadRig:
+class LoadHarness:
     def __init__(self, directory, scenario, contract):
         relays = [f"relay-{index}" for index in range(scenario.workload.host_count)]
         self.scanners = [f"scanner-{index}" for index in range(6)]  # not started by default
@@ -262,20 +262,20 @@ class LoadRig:
 
 @contextlib.asynccontextmanager
 async def run_load(directory, contract=FENCING_CONTRACT, prepare=None, **workload):
-    """Start the load. `prepare(rig)` runs before any process starts."""
+    """Start the load. `prepare(harness)` runs before any process starts."""
     warmup.load_kernels()
-    rig = LoadRig(directory, create_scenario(**workload), contract)
+    harness = LoadHarness(directory, create_scenario(**workload), contract)
     if prepare:
-        prepare(rig)
-    settings = rig.spec.scenario.workload
+        prepare(harness)
+    settings = harness.spec.scenario.workload
     try:
-        rig.start_process(COORDINATOR)
+        harness.start_process(COORDINATOR)
         for index in range(settings.host_count):
-            rig.start_process(f"relay-{index}")
+            harness.start_process(f"relay-{index}")
         for index in range(settings.client_count):
-            rig.start_process(f"client-{index}")
-        await asyncio.wait_for(rig.controller.wait_for_clients(), 60)
-        rig.controller.set_load(0.0, is_paused=False)
-        yield rig
+            harness.start_process(f"client-{index}")
+        await asyncio.wait_for(harness.controller.wait_for_clients(), 60)
+        harness.controller.set_load(0.0, is_paused=False)
+        yield harness
     finally:
-        await rig.stop_all()
+        await harness.stop_all()

@@ -28,14 +28,14 @@ async def write_blocks(session, *requests):
     assert ((await run_requests(session, *requests)).statuses == BlockStatus.OK).all()
 
 
-async def check_new_files_hold_zeros(rig, first, second):
-    layout = rig.spec.layout
+async def check_new_files_hold_zeros(harness, first, second):
+    layout = harness.spec.layout
     for file_index in (0, layout.file_count - 1):
         address = make_address(file_index, layout.file_blocks - 2)
         assert await read_blocks(first, address, 2) == bytes(2 * BLOCK_SIZE)
 
 
-async def check_overlapping_writes_are_visible_to_another_host(rig, first, second):
+async def check_overlapping_writes_are_visible_to_another_host(harness, first, second):
     older, newer = generate_bytes(8, 1), generate_bytes(3, 2)
     await write_blocks(first, (make_address(1, 10), older))
     assert await read_blocks(second, make_address(1, 10), 8) == older
@@ -44,7 +44,7 @@ async def check_overlapping_writes_are_visible_to_another_host(rig, first, secon
     assert await read_blocks(first, make_address(1, 9), 9) == expected
 
 
-async def check_batch_mixes_reads_and_writes(rig, first, second):
+async def check_batch_mixes_reads_and_writes(harness, first, second):
     writes = [(make_address(2 + index, 50), generate_bytes(1 + index, index)) for index in range(4)]
     batch = await run_requests(first, *writes[:2], (make_address(2, 100), 2), *writes[2:])
     assert (batch.statuses == BlockStatus.OK).all()
@@ -53,20 +53,20 @@ async def check_batch_mixes_reads_and_writes(rig, first, second):
         assert await read_blocks(second, address, len(data) // BLOCK_SIZE) == data
 
 
-async def check_replicas_are_where_the_placement_says(rig, first, second):
-    layout, placement = rig.spec.layout, await rig.control.get_placement()
+async def check_replicas_are_where_the_placement_says(harness, first, second):
+    layout, placement = harness.spec.layout, await harness.control.get_placement()
     for file_index in range(layout.file_count + 1):
         address, data = make_address(file_index, 200), generate_bytes(1, file_index)
         await write_blocks(first, (address, data))
         servers = placement.get_servers(address)
-        assert len(set(servers)) == rig.spec.contract.replica_count
+        assert len(set(servers)) == harness.spec.contract.replica_count
         for server in servers:
-            await wait_until(lambda: read_replica(rig, server, address) == data)  # noqa: B023
+            await wait_until(lambda: read_replica(harness, server, address) == data)  # noqa: B023
 
 
-def read_replica(rig, server, address):
-    layout, (file_index, block) = rig.spec.layout, split_address(address)
-    reader = rig.targets[f"scanner-{server}"].open_replica(server)
+def read_replica(harness, server, address):
+    layout, (file_index, block) = harness.spec.layout, split_address(address)
+    reader = harness.targets[f"scanner-{server}"].open_replica(server)
     with pytest.raises(FileNotFoundError):
         reader.open_file(f"{layout.directory}/absent")
     offset, buffer = block * BLOCK_SIZE, allocate_buffer(BLOCK_SIZE)
@@ -80,19 +80,19 @@ def read_replica(rig, server, address):
     return buffer.tobytes()
 
 
-async def check_fences_are_confirmed_only_if_declared(rig, first, second):
+async def check_fences_are_confirmed_only_if_declared(harness, first, second):
     address = make_address(0, 30)
     batch = await run_requests(first, (address, generate_bytes(1, 3)))
-    if rig.spec.contract.confirms_fences:
+    if harness.spec.contract.confirms_fences:
         await wait_until(lambda: first.fence_write(address, 1, int(batch.sequences[0])))
-        await wait_until(lambda: rig.control.fence_session(77))
+        await wait_until(lambda: harness.control.fence_session(77))
     else:
-        assert not await rig.control.fence_session(77)
+        assert not await harness.control.fence_session(77)
 
 
-async def check_preflight_leaves_the_judged_files_alone(rig, first, second):
-    layout = rig.spec.layout
-    await run_preflight(rig.coordinator)
+async def check_preflight_leaves_the_judged_files_alone(harness, first, second):
+    layout = harness.spec.layout
+    await run_preflight(harness.coordinator)
     last_file = await read_blocks(first, make_address(layout.file_count - 1, 0), 64)
     assert not np.frombuffer(last_file, np.uint8).any()
 
@@ -101,17 +101,18 @@ CHECKS = [value for name, value in list(globals().items()) if name.startswith("c
 
 
 async def run_checks(spec, directory, checks):
-    async with start_target_rig(spec, directory) as rig:
-        await rig.targets["bulk-1"].create_files()
-        await rig.targets["bulk-0"].create_files()  # it may be repeated
+    async with start_target_rig(spec, directory) as harness:
+        await harness.targets["bulk-1"].create_files()
+        await harness.targets["bulk-0"].create_files()  # it may be repeated
         sessions = [
-            await rig.targets[f"bulk-{index}"].open_session(index, 10 + index) for index in (0, 1)
+            await harness.targets[f"bulk-{index}"].open_session(index, 10 + index)
+            for index in (0, 1)
         ]
         for check in checks:
-            await check(rig, *sessions)
+            await check(harness, *sessions)
         for session in sessions:
             session.close()
-        return await rig.control.get_placement()
+        return await harness.control.get_placement()
 
 
 @pytest.mark.parametrize("check", CHECKS, ids=lambda check: check.__name__)
@@ -137,7 +138,7 @@ async def test_gluster_adapter_on_a_distributed_replicated_volume(request, tmp_p
     assert set(placement.table) == {0, 1}
 
     run_volume_function(tmp_path, 'kill -KILL "$(get_brick_pid 0)" "$(get_brick_pid 4)"')
-    async with start_target_rig(create_target_spec("gluster", options), tmp_path) as rig:
-        target = rig.targets["bulk-0"]
+    async with start_target_rig(create_target_spec("gluster", options), tmp_path) as harness:
+        target = harness.targets["bulk-0"]
         target.context.spec = spec
-        assert (await rig.control.get_placement()).table.tolist() == placement.table.tolist()
+        assert (await harness.control.get_placement()).table.tolist() == placement.table.tolist()

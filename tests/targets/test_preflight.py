@@ -23,9 +23,9 @@ def store(tmp_path):
 async def prepare_store(directory, mounts, adapter="posix", workload=None, **options):
     options["mounts"] = [str(mount) for mount in mounts]
     spec = create_target_spec(adapter, options, heal_window=0.2, **(workload or {}))
-    async with start_target_rig(spec, directory) as rig:
-        await rig.control.prepare()
-        return await rig.control.get_placement()
+    async with start_target_rig(spec, directory) as harness:
+        await harness.control.prepare()
+        return await harness.control.get_placement()
 
 
 async def check_refusal(expected, directory, mounts, **arguments):

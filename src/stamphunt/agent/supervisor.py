@@ -210,7 +210,7 @@ class Supervisor:
                 self._finish_run(ConfigurationError(child.failure.error))
             self.configuration_error = self.configuration_error or child.failure.error
         if is_coordinator and child.failure_count >= _MAX_COORDINATOR_FAILURES:
-            log_path = get_log_path(self._context.safe_directory, child.process.node_name)
+            log_path = get_log_path(self._context.machine_directory, child.process.node_name)
             self._finish_run(
                 RuntimeError(f"the coordinator failed: {child.last_error}; {log_path}")
             )

@@ -21,7 +21,7 @@ _MAX_THREADS = 4  # each has a judge, with a cache of up to 200 MiB
 
 class Replay(NamedTuple):
     events: EventLog
-    doubts: list[str]  # the reasons why the shard's history is incomplete
+    evidence_gaps: list[str]  # the reasons why the shard's history is incomplete
     operation_count: int
 
 
@@ -35,8 +35,8 @@ def replay_shards(
         shard_directory = directory / str(saved.shard)
         judge = Judge(spec.layout, consistency, shard_directory / "judge")
         events = EventLog(FileStore(shard_directory))
-        doubts = _apply_log(spec, saved, judge, events, cancellation)
-        return Replay(events, doubts, _count_operations(judge.counts))
+        evidence_gaps = _apply_log(spec, saved, judge, events, cancellation)
+        return Replay(events, evidence_gaps, _count_operations(judge.counts))
 
     with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), _MAX_THREADS)) as executor:
         try:
@@ -54,7 +54,7 @@ def _apply_log(
     spec: RunSpec, saved: SavedShard, judge: Judge, events: EventLog, cancellation: Event
 ) -> list[str]:
     """Return the reasons why the shard's history is incomplete."""
-    doubts: list[str] = []
+    evidence_gaps: list[str] = []
     try:
         for item in saved.read_log():
             if cancellation.is_set():
@@ -62,8 +62,8 @@ def _apply_log(
             if not isinstance(item, HistoryLostError):
                 events.append(judge.apply(item))
                 continue
-            if not doubts:
-                doubts.append(
+            if not evidence_gaps:
+                evidence_gaps.append(
                     f"records of shard {saved.shard} are lost or damaged, "
                     f"from position {judge.position}"
                 )
@@ -73,7 +73,7 @@ def _apply_log(
         return [str(error)]
     identity = checkpoint.run_id, checkpoint.shard, checkpoint.position
     if identity != (spec.layout.run_id, saved.shard, judge.position):
-        doubts.append(f"the log in {saved.directory} is not the one that this run saved")
-    if judge.history_lost and not doubts:
-        doubts.append(f"records of a writer are missing in shard {saved.shard}")
-    return doubts
+        evidence_gaps.append(f"the log in {saved.directory} is not the one that this run saved")
+    if judge.history_lost and not evidence_gaps:
+        evidence_gaps.append(f"records of a writer are missing in shard {saved.shard}")
+    return evidence_gaps

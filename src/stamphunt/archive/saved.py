@@ -107,8 +107,8 @@ def check_saved_run(run_directory: Path, consistency: Consistency | None = None)
             _merge_violations(spec.layout, ledger, events, noted)
 
     groups = ledger.get_groups()
-    doubts = [doubt for replay in replays for doubt in replay.doubts]
-    doubts += describe_unclassified(groups)
+    evidence_gaps = [doubt for replay in replays for doubt in replay.evidence_gaps]
+    evidence_gaps += describe_unclassified(groups)
     failures = [group.describe_cause() for group in groups if group.waiver is None]
     waived = [
         f"waived: {group.describe_cause()} ({group.waiver})"
@@ -116,11 +116,11 @@ def check_saved_run(run_directory: Path, consistency: Consistency | None = None)
         if group.waiver is not None
     ]
     verdict: Outcome = "fail" if failures else "inconclusive"
-    if not failures and not doubts:
-        verdict, doubts = _get_recorded_verdict(run_directory, spec, is_same_contract)
+    if not failures and not evidence_gaps:
+        verdict, evidence_gaps = _get_recorded_verdict(run_directory, spec, is_same_contract)
     return CheckResult(
         verdict=verdict,
-        reasons=[*failures, *doubts, *waived],
+        reasons=[*failures, *evidence_gaps, *waived],
         consistency=consistency,
         finding_count=ledger.count,
         operation_count=sum(replay.operation_count for replay in replays),

@@ -70,8 +70,10 @@ class Topology:
         for event in self._faults.get_events():
             node = event.role, event.index if event.role == "server" else 0
             if not (ended_only and event.end_seconds is None):
-                rivals = event, latest.get(node, event)
-                latest[node] = max(rivals, key=lambda rival: rival.heal_deadline_seconds)
+                candidates = event, latest.get(node, event)
+                latest[node] = max(
+                    candidates, key=lambda candidate: candidate.heal_deadline_seconds
+                )
         moved_seconds = self._changed_seconds + self._spec.contract.heal_window
         times = []
         for item in sets:

@@ -173,7 +173,7 @@ class Coordinator:
             await self._collector.wait_until_caught_up(await self._history.wait_for_judges())
         await self._watch.refresh()
         await self._publisher.stop_timers()
-        directory = self._context.safe_directory
+        directory = self._context.machine_directory
         if not await save_history(self._context, self._history, self._journal, directory):
             self._watch.history_lost = True
 

@@ -73,7 +73,7 @@ class Publisher:
     checker_failures: list[str] = field(default_factory=list)
 
     def __post_init__(self) -> None:
-        root = self.context.safe_directory
+        root = self.context.machine_directory
         self._directory = root / VERIFY_DIRECTORY if self.is_verify else root
         self._template = create_verdict(self.context.spec)
         self._earlier = structs.replace(self.state)  # as saved by earlier coordinators

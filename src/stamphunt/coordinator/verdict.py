@@ -55,51 +55,51 @@ def describe_weak_settings(spec: RunSpec) -> list[str]:
 def decide_verdict(spec: RunSpec, evidence: Evidence) -> tuple[Outcome, list[str]]:
     """Return the verdict and its reasons. A proven finding stands whatever else happened."""
     failures = [group.describe_cause() for group in evidence.groups if group.waiver is None]
-    doubts = [*evidence.checker_failures, *_find_doubts(spec, evidence)]
-    doubts += describe_unclassified(evidence.groups)
+    evidence_gaps = [*evidence.checker_failures, *_list_evidence_gaps(spec, evidence)]
+    evidence_gaps += describe_unclassified(evidence.groups)
     waived = [
         f"waived: {group.describe_cause()} ({group.waiver})"
         for group in evidence.groups
         if group.waiver is not None
     ]
-    reasons = [*failures, *doubts, *evidence.pending_reasons, *waived]
+    reasons = [*failures, *evidence_gaps, *evidence.pending_reasons, *waived]
     if failures:
         return "fail", reasons
     if evidence.checker_failures:
         return "inconclusive", reasons
     if evidence.pending_reasons:
         return "pending", reasons
-    if doubts:
+    if evidence_gaps:
         return "inconclusive", reasons
     scope = "every read and every" if evidence.judges_load else "every"
     exception = ", apart from the waived findings" if waived else ""
     return "pass", [f"{scope} stored byte of every replica matches the history{exception}", *waived]
 
 
-def _find_doubts(spec: RunSpec, evidence: Evidence) -> list[str]:
+def _list_evidence_gaps(spec: RunSpec, evidence: Evidence) -> list[str]:
     """Return the reasons why the load, although it found nothing, proves too little."""
     if not evidence.judges_load:
         return []
     scenario, counts = spec.scenario, evidence.counts
-    doubts = [
+    evidence_gaps = [
         f"fault {event.action} on {event.node} failed: {event.error}"
         for event in evidence.faults
         if event.error
     ]
     if scenario.workload.read_fraction < 1 and not counts.block_writes_acknowledged:
-        doubts.append("the store acknowledged no write")
+        evidence_gaps.append("the store acknowledged no write")
     if any(fault.role == "server" for fault in scenario.faults) and not any(
         map(has_effect, evidence.faults)
     ):
-        doubts.append(
+        evidence_gaps.append(
             "the faults had no effect: none was confirmed at a server while its replica sets "
             "were being written"
         )
     unjudged = counts.block_reads_abandoned + counts.block_reads_failed
     limit = scenario.audit.max_abandoned_read_fraction
     if unjudged > limit * (unjudged + counts.block_reads_judged):
-        doubts.append(
+        evidence_gaps.append(
             f"{unjudged:,} block reads failed or timed out and {counts.block_reads_judged:,} were "
             f"judged, which exceeds audit.max_abandoned_read_fraction = {limit}"
         )
-    return doubts
+    return evidence_gaps

@@ -45,7 +45,7 @@ class MachineRun:
             network=network,
             metadata=metadata,
             disk=disk,
-            safe_directory=self.directory,
+            machine_directory=self.directory,
         )
 
 

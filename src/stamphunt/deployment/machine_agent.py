@@ -132,7 +132,7 @@ def _register_handlers(
 ) -> None:
     incarnation = secrets.token_hex(8)
     adapter = load_adapter(context.spec.scenario.target.adapter)
-    read_injections = cache(lambda: adapter.read_injections(context.safe_directory))
+    read_injections = cache(lambda: adapter.read_injections(context.machine_directory))
     load_names = [name for name, item in processes.items() if item.kind in ("client", "relay")]
 
     def create_report(*_: object) -> protocol.AgentReport:

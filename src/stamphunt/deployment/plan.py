@@ -126,7 +126,7 @@ def _assign_machines(spec: RunSpec, cluster: Cluster) -> RunSpec:
     machines = cluster.get_machines()
     machine_indexes: dict[Role, list[int]] = {"coordinator": [0]}
     for role in ("checker", "client"):
-        machine_indexes[role] = _deal_nodes(spec, cluster, role)
+        machine_indexes[role] = _assign_nodes(spec, cluster, role)
     if len(set(machine_indexes["checker"])) < spec.get_node_count("checker"):
         raise ConfigurationError(
             f"checker.node_count = {spec.get_node_count('checker')} needs as many machines with "
@@ -134,7 +134,7 @@ def _assign_machines(spec: RunSpec, cluster: Cluster) -> RunSpec:
         )
     owners = {name: index for index, item in enumerate(machines) for name in item.servers}
     if not owners:
-        machine_indexes["server"] = _deal_nodes(spec, cluster, "server")
+        machine_indexes["server"] = _assign_nodes(spec, cluster, "server")
     elif missing := [name for name in spec.server_names if name not in owners]:
         raise ConfigurationError(f"no machine of the cluster file lists servers = {missing}")
     else:
@@ -160,7 +160,7 @@ def _assign_machines(spec: RunSpec, cluster: Cluster) -> RunSpec:
     return structs.replace(spec, endpoints=endpoints)
 
 
-def _deal_nodes(spec: RunSpec, cluster: Cluster, role: Role) -> list[int]:
+def _assign_nodes(spec: RunSpec, cluster: Cluster, role: Role) -> list[int]:
     candidates = [index for index, item in enumerate(cluster.get_machines()) if role in item.roles]
     node_count = spec.get_node_count(role)
     if node_count and not candidates:

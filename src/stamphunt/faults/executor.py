@@ -62,7 +62,7 @@ class FaultExecutor:
         has_services: bool,
     ) -> None:
         self._spec = context.spec
-        self._directory = context.safe_directory / FAULTS_DIRECTORY
+        self._directory = context.machine_directory / FAULTS_DIRECTORY
         self._table_prefix = partition.get_table_prefix(context.spec.endpoints[context.name])
         self._nodes = {
             node: NodeFaults(context, *node, host_config, processes, has_services)

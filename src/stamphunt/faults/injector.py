@@ -91,7 +91,7 @@ class FaultInjector:
         victims = [event_id for event_id in nodes if timeline.get_event(event_id) is None]
         if load_adapter(self._spec.scenario.target.adapter).services:
             for event_id in victims:
-                for index in schedule.list_bystanders(self._spec, fault, nodes[event_id][1]):
+                for index in schedule.list_colocated_servers(self._spec, fault, nodes[event_id][1]):
                     nodes[f"{event_id}{_BYSTANDER_SUFFIX}-{index}"] = "server", index
         # Invariant: no order is sent before its event is durable.
         self._followed_ids.update(victims)

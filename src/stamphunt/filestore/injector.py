@@ -25,7 +25,7 @@ class Injector:
         scenario = context.spec.scenario
         self._layout = context.spec.layout
         self._server_index = context.index
-        self._path = context.safe_directory / _LOG_DIRECTORY / f"{context.name}.jsonl"
+        self._path = context.machine_directory / _LOG_DIRECTORY / f"{context.name}.jsonl"
         self._probabilities = {bug: p for bug, p in parse_options(scenario).bugs.items() if p}
         self.random = random.Random(f"{scenario.seed}/{context.name}")
         self.has_bugs = bool(self._probabilities)
@@ -78,10 +78,10 @@ class Injector:
             stream.write(b"".join(b"\n" + json.encode(entry) for entry in entries))
 
 
-def read_injections(safe_directory: Path) -> bytes:
+def read_injections(machine_directory: Path) -> bytes:
     """Return the injections of this machine's servers as JSON Lines, without retracted ones."""
     entries = []
-    for path in sorted((safe_directory / _LOG_DIRECTORY).glob("*.jsonl")):
+    for path in sorted((machine_directory / _LOG_DIRECTORY).glob("*.jsonl")):
         for line in path.read_bytes().splitlines():
             try:
                 entries.append(json.decode(line))

@@ -154,9 +154,11 @@ class FindingCollector:
         """Work in steps, so that findings appear early, and the ledger's room is up to date."""
         start = 0
         while start < len(violations):
-            has_room = self.ledger.has_shared_room()
+            has_capacity = self.ledger.has_shared_capacity()
             end = (
-                min(start + _VIOLATIONS_PER_NOTE, len(violations)) if has_room else len(violations)
+                min(start + _VIOLATIONS_PER_NOTE, len(violations))
+                if has_capacity
+                else len(violations)
             )
             detailed, brief = partition_violations(self.ledger, violations[start:end])
             findings = await asyncio.gather(

@@ -95,9 +95,9 @@ class FindingLedger:
         group = self._groups.get(cause, _Group())
         cause_count = max(self._admitted_by_cause[cause], group.detailed_count)
         limit = self._max_detailed if cause_count < _RESERVED_PER_CAUSE else self._max_shared
-        if self._get_used_room() >= limit:
+        if self._get_used_capacity() >= limit:
             return False
-        self._admitted_count = self._get_used_room() + 1
+        self._admitted_count = self._get_used_capacity() + 1
         self._admitted_by_cause[cause] = cause_count + 1
         return True
 
@@ -143,12 +143,12 @@ class FindingLedger:
             and group_source == source
             and (not servers or group_servers == tuple(sorted(servers)))
         )
-        reserved = min(_RESERVED_PER_CAUSE - count, self._max_detailed - self._get_used_room())
-        return max(self._max_shared - self._get_used_room(), reserved, 0)
+        reserved = min(_RESERVED_PER_CAUSE - count, self._max_detailed - self._get_used_capacity())
+        return max(self._max_shared - self._get_used_capacity(), reserved, 0)
 
-    def has_shared_room(self) -> bool:
+    def has_shared_capacity(self) -> bool:
         """Return whether a finding of any cause would be kept in detail."""
-        return self._get_used_room() < self._max_shared
+        return self._get_used_capacity() < self._max_shared
 
     def get_groups(self) -> list[FindingGroup]:
         """Return the groups, the largest first."""
@@ -189,7 +189,7 @@ class FindingLedger:
             and not all(kind in self._waivers for kind in WRITE_KINDS)
         )
 
-    def _get_used_room(self) -> int:
+    def _get_used_capacity(self) -> int:
         return max(self._admitted_count, len(self.findings))
 
     def _get_keys(self, kind: FindingKind) -> PairSet:

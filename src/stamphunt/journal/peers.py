@@ -124,9 +124,9 @@ class Peers:
             if peer.status and is_connected and is_recent:
                 self.statuses[node] = peer.status
         self.healthy_nodes = [node for node, status in self.statuses.items() if status.is_writable]
-        has_company = len(self.statuses) >= max(self.node_count / 2, MINIMUM_COPY_COUNT)
+        has_quorum = len(self.statuses) >= max(self.node_count / 2, MINIMUM_COPY_COUNT)
         for node, peer in enumerate(self._peers):
-            is_silent = has_company and node not in self.statuses
+            is_silent = has_quorum and node not in self.statuses
             peer.silent_seconds = peer.silent_seconds + step if is_silent else 0.0
             if node not in self.healthy_nodes:
                 peer.healthy_since = None

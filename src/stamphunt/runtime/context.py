@@ -25,5 +25,5 @@ class NodeContext:
     network: Network
     metadata: MetadataStore  # private to the run; each package uses its own key prefix
     disk: Disk  # the node's data directory, shared by its processes and subject to faults
-    safe_directory: Path  # the machine's directory that faults never touch
+    machine_directory: Path  # the machine's directory that faults never touch
     metrics: Metrics = field(default_factory=Metrics)

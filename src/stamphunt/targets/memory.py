@@ -42,7 +42,7 @@ class MemoryTarget(Target):
         super().__init__(context)
         layout = context.spec.layout
         directory = get_options(context.spec.scenario).directory
-        default_root = get_node_directory(context.safe_directory, format_name("server", 0))
+        default_root = get_node_directory(context.machine_directory, format_name("server", 0))
         self._root = Path(directory) if directory else default_root
         self._file_sizes = {
             self._root / layout.get_path(file_index): layout.file_size

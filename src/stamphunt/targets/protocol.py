@@ -186,6 +186,6 @@ class Target(ABC):
         return False
 
     @classmethod
-    def read_injections(cls, safe_directory: Path) -> bytes:
+    def read_injections(cls, machine_directory: Path) -> bytes:
         """Return this machine's lines of `injections.jsonl`. Called only after the verdict."""
         return b""

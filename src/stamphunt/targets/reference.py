@@ -78,8 +78,8 @@ class ReferenceTarget(Target):
         return await self._fence_session.fence_groups(group_indexes, session_id, LAST_SEQUENCE)
 
     @classmethod
-    def read_injections(cls, safe_directory: Path) -> bytes:
-        return read_injections(safe_directory)
+    def read_injections(cls, machine_directory: Path) -> bytes:
+        return read_injections(machine_directory)
 
     def _create_session(self, client_index: int, session_id: int) -> ReferenceSession:
         context, workload = self.context, self.context.spec.scenario.workload

@@ -218,7 +218,7 @@ class _Client:
         if schedule.due_count or schedule.next_at <= now + _TIMER_RESOLUTION_SECONDS:
             schedule.advance(now + _TIMER_RESOLUTION_SECONDS)
         while True:
-            arrival_count = schedule.due_count if self._base_rate else self._get_window_room()
+            arrival_count = schedule.due_count if self._base_rate else self._get_window_capacity()
             if not (arrival_count or self._follow_ups.count):
                 break
             if (capacity := self._get_capacity()) <= 0:
@@ -253,7 +253,7 @@ class _Client:
         waiting_count = operations.waiting_count + self._requested_hint_count
         return min(self._max_calls - call_count, self._max_waiting - waiting_count)
 
-    def _get_window_room(self) -> int:
+    def _get_window_capacity(self) -> int:
         """Return the arrivals of an unthrottled client: none until they make a large batch."""
         operations, size = self._operations, int(self._window.size)
         open_count = operations.waiting_count + operations.running_count

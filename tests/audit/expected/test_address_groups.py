@@ -90,7 +90,7 @@ async def test_windows_of_a_judge_that_is_replaying_hide_no_block(tmp_path):
 
     network = SimpleNamespace(register=lambda *_: None)
     spec = SimpleNamespace(layout=LAYOUT)
-    context = SimpleNamespace(spec=spec, safe_directory=tmp_path, network=network)
+    context = SimpleNamespace(spec=spec, machine_directory=tmp_path, network=network)
     service = _ExpectedTreeService(context, SimpleNamespace(get_judge=get_judge))
     for _ in range(2):  # the second judge starts again from position 0
         judge = Judge(LAYOUT, "linearizable", None)

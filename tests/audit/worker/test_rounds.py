@@ -174,9 +174,9 @@ async def test_concurrent_writes_cause_no_finding(tmp_path):
 def test_backlog_is_bounded_and_keeps_what_is_not_yet_due():
     backlog = Backlog(capacity=10)
     for seconds in range(5):
-        backlog.add(seconds, np.arange(4) + 10 * seconds, mature_seconds=-1)
+        backlog.add(seconds, np.arange(4) + 10 * seconds, cutoff_seconds=-1)
     assert backlog.block_count == 10
-    assert backlog.take(mature_seconds=0, limit=3).tolist() == [0, 1, 2]
-    backlog.add(5, np.arange(4) + 50, mature_seconds=0)
+    assert backlog.take(cutoff_seconds=0, limit=3).tolist() == [0, 1, 2]
+    backlog.add(5, np.arange(4) + 50, cutoff_seconds=0)
     assert backlog.take(5, 100).tolist() == [10, 11, 12, 13, 20, 21, 50, 51, 52, 53]
     assert backlog.block_count == 0

@@ -77,7 +77,7 @@ def test_random_wipes_of_different_nodes_are_a_heal_window_apart():
 def test_partition_on_a_cluster_also_hits_the_servers_of_its_machine():
     spec = create_fault_spec({"action": "partition", "at": 0})
     [fault] = spec.scenario.faults
-    assert schedule.list_bystanders(spec, fault, 0) == []
+    assert schedule.list_colocated_servers(spec, fault, 0) == []
     spec = structs.replace(spec, endpoints={}, machine_indexes={"server": [1, 2, 1]})
-    assert schedule.list_bystanders(spec, fault, 0) == [2]
-    assert schedule.list_bystanders(spec, fault, 1) == []
+    assert schedule.list_colocated_servers(spec, fault, 0) == [2]
+    assert schedule.list_colocated_servers(spec, fault, 1) == []

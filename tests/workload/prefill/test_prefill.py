@@ -71,65 +71,65 @@ def open_rig(directory, contract=FENCING_CONTRACT):
     return contextlib.closing(PrefillRig(directory, contract))
 
 
-def handle_first_call(rig, handler):
-    rig.handle_call = lambda call: handler(call) if call is rig.calls[0] else call.finish()
+def handle_first_call(harness, handler):
+    harness.handle_call = lambda call: handler(call) if call is harness.calls[0] else call.finish()
 
 
 async def test_prefill_writes_after_its_intents_and_only_once(tmp_path):
-    with open_rig(tmp_path) as rig:
+    with open_rig(tmp_path) as harness:
         record_counts = set()
-        rig.check_call = lambda _: record_counts.add(len(rig.records))
-        await rig.start_prefill()
-        rig.assert_complete()
-        await rig.start_prefill()
-        assert (len(rig.calls), len(rig.records), record_counts) == (8, 16, {8})
-        assert not rig.fenced_sessions
+        harness.check_call = lambda _: record_counts.add(len(harness.records))
+        await harness.start_prefill()
+        harness.assert_complete()
+        await harness.start_prefill()
+        assert (len(harness.calls), len(harness.records), record_counts) == (8, 16, {8})
+        assert not harness.fenced_sessions
 
 
 async def test_failed_write_is_repeated_and_fenced(tmp_path):
-    with open_rig(tmp_path) as rig:
-        handle_first_call(rig, Call.reply)
-        await rig.start_prefill()
-        rig.assert_complete()
-        assert rig.fenced_sessions == {rig.calls[0].operation >> 40}
+    with open_rig(tmp_path) as harness:
+        handle_first_call(harness, Call.reply)
+        await harness.start_prefill()
+        harness.assert_complete()
+        assert harness.fenced_sessions == {harness.calls[0].operation >> 40}
 
 
 async def test_failed_write_delays_the_end_by_the_late_write_window(tmp_path):
-    with open_rig(tmp_path, Contract(heal_window=1.0, late_write_window=1.0)) as rig:
-        handle_first_call(rig, Call.reply)
+    with open_rig(tmp_path, Contract(heal_window=1.0, late_write_window=1.0)) as harness:
+        handle_first_call(harness, Call.reply)
         started_at = time.monotonic()
-        await rig.start_prefill()
+        await harness.start_prefill()
         assert time.monotonic() - started_at >= 1
-        rig.assert_complete()
+        harness.assert_complete()
 
 
 async def test_restarted_coordinator_waits_for_the_calls_of_its_predecessor(tmp_path):
-    with open_rig(tmp_path) as rig:
-        handle_first_call(rig, lambda _: None)
-        first = rig.start_prefill()
-        await wait_until(lambda: len(rig.calls) == 8)
+    with open_rig(tmp_path) as harness:
+        handle_first_call(harness, lambda _: None)
+        first = harness.start_prefill()
+        await wait_until(lambda: len(harness.calls) == 8)
         first.cancel()
-        second = rig.start_prefill()
-        await wait_until(lambda: len(rig.blocks) == 8 * rig.spec.layout.prefill_blocks)
+        second = harness.start_prefill()
+        await wait_until(lambda: len(harness.blocks) == 8 * harness.spec.layout.prefill_blocks)
         await asyncio.sleep(0.5)
         assert not second.done()
-        rig.calls[0].finish()
+        harness.calls[0].finish()
         await second
-        rig.assert_complete()
+        harness.assert_complete()
 
 
 async def test_sessions_of_dead_bulk_processes_are_fenced(tmp_path):
-    with open_rig(tmp_path) as rig:
-        handle_first_call(rig, lambda _: None)
-        task = rig.start_prefill()
-        await wait_until(lambda: len(rig.calls) == 8)
+    with open_rig(tmp_path) as harness:
+        handle_first_call(harness, lambda _: None)
+        task = harness.start_prefill()
+        await wait_until(lambda: len(harness.calls) == 8)
         for name in ("bulk-0", "bulk-1"):
-            rig.networks[name].close()
+            harness.networks[name].close()
         await asyncio.sleep(0.1)
-        rig.start_bulk("bulk-1")
+        harness.start_bulk("bulk-1")
         await task
-        rig.assert_complete()
-        assert rig.calls[0].operation >> 40 in rig.fenced_sessions
+        harness.assert_complete()
+        assert harness.calls[0].operation >> 40 in harness.fenced_sessions
 
 
 @pytest.mark.parametrize(
@@ -144,8 +144,8 @@ async def test_store_that_keeps_failing_is_a_configuration_error(
         call.reply()
 
     monkeypatch.setattr(prefill, f"{'REFUSAL' if status else 'FAILURE'}_TIMEOUT_SECONDS", 0.3)
-    with open_rig(tmp_path) as rig:
-        rig.handle_call = fail
+    with open_rig(tmp_path) as harness:
+        harness.handle_call = fail
         with pytest.raises(ConfigurationError, match=message):
-            await rig.start_prefill()
-        assert {record[0] for record in rig.records} == {RecordKind.PREFILL_INTENT}
+            await harness.start_prefill()
+        assert {record[0] for record in harness.records} == {RecordKind.PREFILL_INTENT}

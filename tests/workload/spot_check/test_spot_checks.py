@@ -36,42 +36,42 @@ class ScriptedReplica:
 
 @contextlib.asynccontextmanager
 async def run_checked_load(directory, **workload):
-    """Yield the rig, its most often written address, and the overrides of one of its replicas."""
-    async with run_load(directory, block_writes_per_second=500, **workload) as rig:
-        replicas = [ScriptedReplica(rig.store.blocks, {}) for _ in rig.scanners]
-        rig.open_replica = replicas.__getitem__
-        for name in rig.scanners:
-            rig.start_process(name)
-        await rig.wait_for_calls(300)
-        intents = rig.journal.get_blocks(RecordKind.WRITE_INTENT)
+    """Yield the harness, its most often written address, and the overrides of one of its replicas."""
+    async with run_load(directory, block_writes_per_second=500, **workload) as harness:
+        replicas = [ScriptedReplica(harness.store.blocks, {}) for _ in harness.scanners]
+        harness.open_replica = replicas.__getitem__
+        for name in harness.scanners:
+            harness.start_process(name)
+        await harness.wait_for_calls(300)
+        intents = harness.journal.get_blocks(RecordKind.WRITE_INTENT)
         ((address, _),) = Counter(address for _, address in intents).most_common(1)
-        yield rig, address, replicas[PLACEMENT.get_servers(address)[2]].overrides
+        yield harness, address, replicas[PLACEMENT.get_servers(address)[2]].overrides
 
 
-def count_writes(rig, address):
-    return sum(call.is_write and address in call.addresses for call in rig.store.calls)
+def count_writes(harness, address):
+    return sum(call.is_write and address in call.addresses for call in harness.store.calls)
 
 
-def is_quarantined(rig, address):
-    return any(address in relay.spot_checker.quarantined for relay in rig.relays.values())
+def is_quarantined(harness, address):
+    return any(address in relay.spot_checker.quarantined for relay in harness.relays.values())
 
 
-async def wait_for_more_writes(rig, address, write_count):
-    expected = count_writes(rig, address) + write_count
-    await rig.wait_until(lambda: count_writes(rig, address) >= expected)
+async def wait_for_more_writes(harness, address, write_count):
+    expected = count_writes(harness, address) + write_count
+    await harness.wait_until(lambda: count_writes(harness, address) >= expected)
 
 
 @pytest.mark.parametrize("wrong_bytes", [bytes(BLOCK_SIZE), b"x" * BLOCK_SIZE], ids=["old", "bad"])
 async def test_no_host_writes_a_block_until_its_replicas_agree(tmp_path, wrong_bytes):
-    async with run_checked_load(tmp_path) as (rig, address, overrides):
+    async with run_checked_load(tmp_path) as (harness, address, overrides):
         overrides[address] = wrong_bytes
-        await rig.wait_until(lambda: is_quarantined(rig, address))
-        await rig.wait_for_calls(300)  # the writes that were already planned
-        write_count = count_writes(rig, address)
-        await rig.wait_for_calls(500)
-        assert count_writes(rig, address) == write_count
+        await harness.wait_until(lambda: is_quarantined(harness, address))
+        await harness.wait_for_calls(300)  # the writes that were already planned
+        write_count = count_writes(harness, address)
+        await harness.wait_for_calls(500)
+        assert count_writes(harness, address) == write_count
         overrides.clear()
-        await wait_for_more_writes(rig, address, 3)
+        await wait_for_more_writes(harness, address, 3)
 
 
 async def test_damage_at_rest_is_quarantined_before_a_write_erases_it(tmp_path):
@@ -82,12 +82,12 @@ async def test_damage_at_rest_is_quarantined_before_a_write_erases_it(tmp_path):
 
     erased = set()
     workload = {"zipf_exponent": 0.0, "write_blocks": (1, 1), "spot_checks_per_second": 1000}
-    async with run_checked_load(tmp_path, **workload) as (rig, _, _):
-        overrides = rig.open_replica(0).overrides
+    async with run_checked_load(tmp_path, **workload) as (harness, _, _):
+        overrides = harness.open_replica(0).overrides
         overrides.update({make_address(0, block): b"x" * BLOCK_SIZE for block in range(0, 512, 16)})
-        rig.store.handle_call = erase_damage
-        await rig.wait_until(
-            lambda: len(erased) > 24 or sum(is_quarantined(rig, a) for a in overrides) >= 8
+        harness.store.handle_call = erase_damage
+        await harness.wait_until(
+            lambda: len(erased) > 24 or sum(is_quarantined(harness, a) for a in overrides) >= 8
         )
         assert len(erased) <= 24
 
@@ -96,7 +96,7 @@ async def test_replica_that_lags_is_polled_and_its_delay_is_learned(tmp_path):
     def apply_late(call):
         call.finish()
         if call.is_write:
-            blocks = {address: rig.store.blocks[address] for address in call.addresses}
+            blocks = {address: harness.store.blocks[address] for address in call.addresses}
             asyncio.get_running_loop().call_later(0.3, replica.blocks.update, blocks)
 
     def record_read(path, offset, length):
@@ -104,20 +104,20 @@ async def test_replica_that_lags_is_polled_and_its_delay_is_learned(tmp_path):
         return ScriptedReplica.read_cached(replica, path, offset, length)
 
     ranges = []
-    async with run_checked_load(tmp_path, host_count=1, file_size=1 << 24) as (rig, _, _):
-        checker, replica = rig.relays["relay-0"].spot_checker, rig.open_replica(0)
-        replica.blocks = dict(rig.store.blocks)
-        rig.store.handle_call = apply_late
-        await rig.wait_until(lambda: checker.delay_seconds > 0.3)
+    async with run_checked_load(tmp_path, host_count=1, file_size=1 << 24) as (harness, _, _):
+        checker, replica = harness.relays["relay-0"].spot_checker, harness.open_replica(0)
+        replica.blocks = dict(harness.store.blocks)
+        harness.store.handle_call = apply_late
+        await harness.wait_until(lambda: checker.delay_seconds > 0.3)
         replica.read_cached = record_read
-        await rig.wait_until(lambda: len(ranges) > 500)
+        await harness.wait_until(lambda: len(ranges) > 500)
     assert len(set(ranges)) < len(ranges) / 2
 
 
 async def test_rare_writes_are_not_checked(tmp_path):
-    async with run_checked_load(tmp_path, file_size=1 << 40, zipf_exponent=0.0) as (rig, _, _):
-        await rig.wait_for_calls(100)
-        assert [relay.spot_checker.check_count for relay in rig.relays.values()] == [0, 0]
+    async with run_checked_load(tmp_path, file_size=1 << 40, zipf_exponent=0.0) as (harness, _, _):
+        await harness.wait_for_calls(100)
+        assert [relay.spot_checker.check_count for relay in harness.relays.values()] == [0, 0]
 
 
 async def test_load_waits_for_the_connections_of_the_relays(tmp_path, monkeypatch):
@@ -134,8 +134,8 @@ async def test_load_waits_for_the_connections_of_the_relays(tmp_path, monkeypatc
     attempted, connect, run = set(), Network.connect, Relay.run
     monkeypatch.setattr(Network, "connect", connect_slowly)
     monkeypatch.setattr(Relay, "run", lambda relay: run(relay, find_leaders()))
-    async with run_load(tmp_path) as rig:
-        assert attempted == {"journal", *rig.scanners}
+    async with run_load(tmp_path) as harness:
+        assert attempted == {"journal", *harness.scanners}
 
 
 async def test_batch_is_sent_at_the_earliest_deadline_of_its_key():
@@ -150,11 +150,13 @@ async def test_batch_is_sent_at_the_earliest_deadline_of_its_key():
 
 async def test_only_the_owner_of_a_replica_set_checks_it(tmp_path, monkeypatch):
     monkeypatch.setattr(check_routing, "_MAX_DIRECT_SERVERS", 0)
-    async with run_checked_load(tmp_path) as (rig, address, overrides):
-        owner = rig.relays[f"relay-{PLACEMENT.replica_sets.index(PLACEMENT.get_servers(address))}"]
+    async with run_checked_load(tmp_path) as (harness, address, overrides):
+        owner = harness.relays[
+            f"relay-{PLACEMENT.replica_sets.index(PLACEMENT.get_servers(address))}"
+        ]
         overrides[address] = b"x" * BLOCK_SIZE
-        await rig.wait_until(lambda: is_quarantined(rig, address))
-        for relay in rig.relays.values():
+        await harness.wait_until(lambda: is_quarantined(harness, address))
+        for relay in harness.relays.values():
             assert (address in relay.spot_checker.quarantined) == (relay is owner)
 
 
@@ -168,18 +170,22 @@ def test_two_hops_reach_any_owner_through_few_peers(host_count):
 
 
 async def test_server_with_a_fault_may_miss_writes(tmp_path):
-    async with run_checked_load(tmp_path, steering_fraction=0.0) as (rig, address, overrides):
-        event = rig.timeline.begin_fault(PLACEMENT.get_servers(address)[2])
-        await rig.wait_until(lambda: rig.controller.get_fault_block_writes(event.id) > 200)
+    async with run_checked_load(tmp_path, steering_fraction=0.0) as (harness, address, overrides):
+        event = harness.timeline.begin_fault(PLACEMENT.get_servers(address)[2])
+        await harness.wait_until(lambda: harness.controller.get_fault_block_writes(event.id) > 200)
         overrides[address] = bytes(BLOCK_SIZE)
-        await wait_for_more_writes(rig, address, 20)
-        assert not is_quarantined(rig, address)
-        rig.timeline.end_fault(event)
-        await rig.wait_until(lambda: is_quarantined(rig, address))
+        await wait_for_more_writes(harness, address, 20)
+        assert not is_quarantined(harness, address)
+        harness.timeline.end_fault(event)
+        await harness.wait_until(lambda: is_quarantined(harness, address))
 
 
 async def test_rate_of_zero_disables_the_checks(tmp_path):
-    async with run_checked_load(tmp_path, spot_checks_per_second=0) as (rig, address, overrides):
+    async with run_checked_load(tmp_path, spot_checks_per_second=0) as (
+        harness,
+        address,
+        overrides,
+    ):
         overrides[address] = b"x" * BLOCK_SIZE
-        await wait_for_more_writes(rig, address, 20)
-        assert [relay.spot_checker.check_count for relay in rig.relays.values()] == [0, 0]
+        await wait_for_more_writes(harness, address, 20)
+        assert [relay.spot_checker.check_count for relay in harness.relays.values()] == [0, 0]

@@ -51,7 +51,7 @@ class _ExpectedTreeService:
     def __init__(self, context: NodeContext, service: JudgeService) -> None:
         self._layout = context.spec.layout
         self._service = service
-        self._directory = context.safe_directory
+        self._directory = context.machine_directory
         self._partitions: WeakKeyDictionary[Judge, AddressPartition] = WeakKeyDictionary()
         network = context.network
         self._trees = serve_trees(network)

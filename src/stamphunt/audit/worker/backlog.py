@@ -18,24 +18,24 @@ class Backlog:
     def get_oldest_seconds(self) -> float:
         return self._entries[0][0] if self._entries else math.inf
 
-    def add(self, seconds: float, addresses: Int64Array, mature_seconds: float) -> None:
-        """Make room by dropping what is due at `mature_seconds` but has not been audited.
+    def add(self, seconds: float, addresses: Int64Array, cutoff_seconds: float) -> None:
+        """Make room by dropping what is due at `cutoff_seconds` but has not been audited.
 
         Entries that are not due stay, or with a long heal window none would ever become due.
         """
         while (
             self.block_count + len(addresses) > self._capacity
-            and self.get_oldest_seconds() <= mature_seconds
+            and self.get_oldest_seconds() <= cutoff_seconds
         ):
             self.block_count -= len(self._entries.popleft()[1])
         if len(addresses := addresses[: self._capacity - self.block_count].copy()):
             self._entries.append((seconds, addresses))
             self.block_count += len(addresses)
 
-    def take(self, mature_seconds: float, limit: int) -> Int64Array:
-        """Remove up to `limit` blocks that were added up to `mature_seconds`, the oldest first."""
+    def take(self, cutoff_seconds: float, limit: int) -> Int64Array:
+        """Remove up to `limit` blocks that were added up to `cutoff_seconds`, the oldest first."""
         parts = []
-        while limit and self.get_oldest_seconds() <= mature_seconds:
+        while limit and self.get_oldest_seconds() <= cutoff_seconds:
             seconds, addresses = self._entries.popleft()
             if len(addresses) > limit:
                 self._entries.appendleft((seconds, addresses[limit:]))

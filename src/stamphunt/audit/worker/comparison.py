@@ -120,16 +120,20 @@ class Comparator:
         )
         if not len(addresses):
             return Batch(end, None)
-        first = await self._observe(group, addresses, replies, generation, fence)
+        first = await self._create_observation(group, addresses, replies, generation, fence)
         is_suspect = first.select_suspects()
         is_undecided = is_suspect | (is_final & ~first.history.is_quiet & ~first.history.is_lost)
         if group.is_read_back:
             # What a client was given is wrong whether or not it can be reproduced.
-            is_undecided &= ~await self._decide(replica_set, first, first, replies, start_seconds)
+            is_undecided &= ~await self._report_proven_blocks(
+                replica_set, first, first, replies, start_seconds
+            )
         elif (is_confirmed := is_suspect & first.history.is_quiet).any():
             suspects = first.select_blocks(is_confirmed)
             second, replies = await self._read_again(replica_set, group, suspects, generation)
-            is_reported = await self._decide(replica_set, suspects, second, replies, start_seconds)
+            is_reported = await self._report_proven_blocks(
+                replica_set, suspects, second, replies, start_seconds
+            )
             is_undecided[is_confirmed] = ~is_reported
         return Batch(end, first.select_blocks(is_undecided) if is_undecided.any() else None)
 
@@ -141,13 +145,15 @@ class Comparator:
         is_second_window = start_seconds >= first.seconds + self.context.spec.contract.heal_window
         assert is_second_window or group.is_read_back
         second, replies = await self._read_again(replica_set, group, first, first.fence)
-        is_reported = await self._decide(
+        is_reported = await self._report_proven_blocks(
             replica_set, first, second, replies, start_seconds, is_second_window
         )
         is_busy = ~second.history.is_quiet & ~second.history.is_lost
         is_undecided = (second.select_suspects() | is_busy) & ~is_reported
         if group.is_read_back:
-            is_undecided &= ~await self._decide(replica_set, second, second, replies, start_seconds)
+            is_undecided &= ~await self._report_proven_blocks(
+                replica_set, second, second, replies, start_seconds
+            )
         return second.select_blocks(is_undecided) if is_undecided.any() else None
 
     async def _find_candidates(
@@ -201,7 +207,7 @@ class Comparator:
         sources, shards = await query_trees(protocol.GET_ADDRESSES, leaves)
         return merge_addresses([left_out, *sources, *shards])
 
-    async def _observe(
+    async def _create_observation(
         self,
         group: SourceGroup,
         addresses: Int64Array,
@@ -222,9 +228,11 @@ class Comparator:
     ) -> tuple[Observation, list[Contents]]:
         replies = await group.read_blocks(first.addresses, replica_set.scope.units)
         fence = await self.judges.take_generation()
-        return await self._observe(group, first.addresses, replies, generation, fence), replies
+        return await self._create_observation(
+            group, first.addresses, replies, generation, fence
+        ), replies
 
-    async def _decide(
+    async def _report_proven_blocks(
         self,
         replica_set: ReplicaSet,
         first: Observation,

@@ -177,14 +177,14 @@ class FinalAudit:
         healed = dict(zip(sets, self._topology.get_healed_times(sets), strict=True))
         # Clients must be served during a fault too, so only finite heal windows delay a read-back.
         ended = dict(zip(sets, self._topology.get_healed_times(sets, True), strict=True))
-        mature_seconds = generation.seconds + self._spec.contract.heal_window
+        earliest_seconds = generation.seconds + self._spec.contract.heal_window
         # A read may repair a replica, and destroy the evidence. So it follows the set's replicas.
         comparing: set[ReplicaSet] = set()
         due_times = []
         for sweep in self.sweeps:
             item = sweep.replica_set
             due_seconds = (ended if sweep.is_read_back else healed)[item]
-            due_seconds = max(due_seconds, mature_seconds if item.servers else 0.0)
+            due_seconds = max(due_seconds, earliest_seconds if item.servers else 0.0)
             due_times.append(due_seconds)
             if sweep.start_seconds < due_seconds:
                 self._tasks.pop(sweep).cancel()

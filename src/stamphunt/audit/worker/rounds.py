@@ -40,7 +40,7 @@ _TICK_SECONDS = 0.1
 
 
 @dataclass(eq=False)
-class _Lane:
+class _SetQueue:
     replica_set: ReplicaSet
     ordinary: Backlog
     urgent: Backlog
@@ -61,7 +61,7 @@ class Rounds:
         self._settings = spec.scenario.audit
         self._heal_window = spec.contract.heal_window
         self._sets: list[ReplicaSet] | None = None
-        self._lanes: list[_Lane] = []
+        self._queues: list[_SetQueue] = []
         self._generations: deque[Generation] = deque()
         self._collected_seconds = -math.inf
         self._audited_fault_ids: set[str] = set()
@@ -70,7 +70,7 @@ class Rounds:
     async def run(self) -> None:
         await self._topology.refresh_until_available()
         self._update_lanes()
-        if self._settings.interval and self._lanes:
+        if self._settings.interval and self._queues:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self._connect_to_scanners())
                 group.create_task(self._collect_writes())
@@ -80,10 +80,10 @@ class Rounds:
         await asyncio.Event().wait()
 
     def count_queued_blocks(self) -> int:
-        return sum(lane.ordinary.block_count + lane.urgent.block_count for lane in self._lanes)
+        return sum(queue.ordinary.block_count + queue.urgent.block_count for queue in self._queues)
 
     def get_unaudited_faults(self) -> list[FaultEvent]:
-        if not self._settings.interval or not self._lanes:
+        if not self._settings.interval or not self._queues:
             return []
         unaudited = []
         for event in self._faults.get_events():
@@ -107,21 +107,21 @@ class Rounds:
         # A later entry is from a later fault, unless its interval began before this fault's end.
         limit = event.end_seconds + 2 * self._settings.interval
         return all(
-            min(lane.urgent.get_oldest_seconds(), lane.running_urgent_seconds) > limit
-            for lane in self._lanes
-            if event.affects_servers(lane.replica_set.servers)
+            min(queue.urgent.get_oldest_seconds(), queue.running_urgent_seconds) > limit
+            for queue in self._queues
+            if event.affects_servers(queue.replica_set.servers)
         )
 
     def _update_lanes(self) -> None:
         if self._sets is self._topology.sets:
             return
-        for lane in self._lanes:
-            if lane.task:
-                lane.task.cancel()
+        for queue in self._queues:
+            if queue.task:
+                queue.task.cancel()
         self._sets = self._topology.sets
         capacity = _BACKLOG_BLOCKS // max(1, len(self._sets))
-        self._lanes = [
-            _Lane(replica_set, Backlog(capacity), Backlog(max(capacity, _MAX_ROUND_BLOCKS)))
+        self._queues = [
+            _SetQueue(replica_set, Backlog(capacity), Backlog(max(capacity, _MAX_ROUND_BLOCKS)))
             for replica_set in self._sets
             if replica_set.servers
         ]
@@ -143,15 +143,15 @@ class Rounds:
             await asyncio.sleep(start_seconds + self._settings.interval - self._faults.get_time())
 
     async def _queue_writes(self, generation: Generation, since: list[int] | None) -> None:
-        lanes, placement = self._lanes, self._topology.placement
+        lanes, placement = self._queues, self._topology.placement
         assert placement is not None
         # A fault's last writes can end, and be journaled, shortly after it.
         recent = self._collected_seconds
         events = [e for e in self._faults.get_events() if (e.end_seconds or math.inf) >= recent]
         faulty = {
-            lane.replica_set.index
-            for lane in lanes
-            if any(event.affects_servers(lane.replica_set.servers) for event in events)
+            queue.replica_set.index
+            for queue in lanes
+            if any(event.affects_servers(queue.replica_set.servers) for event in events)
         }
         # The backlog holds a heal window of rounds.
         share = self._settings.interval / (self._heal_window + self._settings.interval)
@@ -166,14 +166,14 @@ class Rounds:
         set_indexes = placement.get_set_indexes(addresses)
         order = np.argsort(set_indexes, kind="stable")
         addresses, set_indexes = addresses[order], set_indexes[order]
-        mature_seconds = self._faults.get_time() - self._heal_window
-        for lane in lanes:
-            index = lane.replica_set.index
+        cutoff_seconds = self._faults.get_time() - self._heal_window
+        for queue in lanes:
+            index = queue.replica_set.index
             written = addresses[slice(*set_indexes.searchsorted([index, index + 1]))]
             if index in faulty:
-                lane.urgent.add(generation.seconds, written, -math.inf)
+                queue.urgent.add(generation.seconds, written, -math.inf)
             else:
-                lane.ordinary.add(generation.seconds, written, mature_seconds)
+                queue.ordinary.add(generation.seconds, written, cutoff_seconds)
 
     async def _find_writes(
         self, scope: Scope, generation: Generation, since: list[int] | None, limit: int
@@ -197,97 +197,97 @@ class Rounds:
     def _start_rounds(self, group: asyncio.TaskGroup) -> None:
         self._update_lanes()
         now = self._faults.get_time()
-        mature_seconds = now - self._heal_window
-        while len(self._generations) > 1 and self._generations[1].seconds <= mature_seconds:
+        cutoff_seconds = now - self._heal_window
+        while len(self._generations) > 1 and self._generations[1].seconds <= cutoff_seconds:
             self._generations.popleft()
-        if not self._generations or (generation := self._generations[0]).seconds > mature_seconds:
+        if not self._generations or (generation := self._generations[0]).seconds > cutoff_seconds:
             return
-        calls = 3 * len(self._lanes) * (self._layout.shard_count + 6)
+        calls = 3 * len(self._queues) * (self._layout.shard_count + 6)
         period = max(self._settings.interval, calls / _CALLS_PER_SECOND)
         due = [
-            lane
-            for lane in self._lanes
-            if (lane.task is None or lane.task.done())
-            and now - lane.last_seconds
+            queue
+            for queue in self._queues
+            if (queue.task is None or queue.task.done())
+            and now - queue.last_seconds
             >= (
                 self._settings.interval / 2
-                if lane.urgent.get_oldest_seconds() <= generation.seconds
+                if queue.urgent.get_oldest_seconds() <= generation.seconds
                 else period
             )
         ]
         if due:
-            healed_times = self._topology.get_healed_times([lane.replica_set for lane in due])
-            for lane, healed_seconds in zip(due, healed_times, strict=True):
+            healed_times = self._topology.get_healed_times([queue.replica_set for queue in due])
+            for queue, healed_seconds in zip(due, healed_times, strict=True):
                 if healed_seconds <= now:
-                    seconds = min(period, now - lane.last_seconds)
-                    lane.last_seconds = now
-                    lane.task = group.create_task(self._run_round(lane, generation, seconds))
+                    seconds = min(period, now - queue.last_seconds)
+                    queue.last_seconds = now
+                    queue.task = group.create_task(self._run_round(queue, generation, seconds))
 
-    async def _run_round(self, lane: _Lane, generation: Generation, seconds: float) -> None:
+    async def _run_round(self, queue: _SetQueue, generation: Generation, seconds: float) -> None:
         """Spend the read budget of `seconds`."""
         size = self._layout.block_size
-        share = seconds / lane.replica_set.sharing_count
+        share = seconds / queue.replica_set.sharing_count
         limit = math.ceil(min(_BLOCKS_PER_SECOND, _BYTES_PER_SECOND / size) * share)
-        oldest_seconds = lane.running_urgent_seconds = lane.urgent.get_oldest_seconds()
-        urgent = lane.urgent.take(
+        oldest_seconds = queue.running_urgent_seconds = queue.urgent.get_oldest_seconds()
+        urgent = queue.urgent.take(
             generation.seconds, min(limit * _URGENT_FACTOR, _MAX_ROUND_BLOCKS)
         )
         try:
             try:
-                await self._compare_blocks(lane, generation, urgent)
+                await self._compare_blocks(queue, generation, urgent)
             except BaseException:
-                lane.urgent.put_back(oldest_seconds, urgent)
+                queue.urgent.put_back(oldest_seconds, urgent)
                 raise
             finally:
-                lane.running_urgent_seconds = math.inf
-            await self._recheck_blocks(lane)
-            ordinary = lane.ordinary.take(generation.seconds, min(limit, _MAX_ROUND_BLOCKS))
-            await self._compare_blocks(lane, generation, ordinary)
+                queue.running_urgent_seconds = math.inf
+            await self._recheck_blocks(queue)
+            ordinary = queue.ordinary.take(generation.seconds, min(limit, _MAX_ROUND_BLOCKS))
+            await self._compare_blocks(queue, generation, ordinary)
             if scrub_blocks := math.ceil(self._settings.scrub_rate * share / size):
-                await self._scrub(lane, generation, min(scrub_blocks, _MAX_ROUND_BLOCKS))
+                await self._scrub(queue, generation, min(scrub_blocks, _MAX_ROUND_BLOCKS))
         except (SourceError, DisturbedError, RpcError) as error:
-            logger.info("round of replica set %d failed: %s", lane.replica_set.index, error)
+            logger.info("round of replica set %d failed: %s", queue.replica_set.index, error)
 
     async def _compare_blocks(
-        self, lane: _Lane, generation: Generation, addresses: Int64Array
+        self, queue: _SetQueue, generation: Generation, addresses: Int64Array
     ) -> None:
         if len(addresses):
-            scope = Scope(Extents.from_addresses(addresses), lane.replica_set.scope.units)
-            await self._compare_scope(lane, generation, scope, skip_holes=False)
+            scope = Scope(Extents.from_addresses(addresses), queue.replica_set.scope.units)
+            await self._compare_scope(queue, generation, scope, skip_holes=False)
             self._comparator.statistics.verified_blocks += len(addresses) * len(
-                lane.replica_set.servers
+                queue.replica_set.servers
             )
 
-    async def _scrub(self, lane: _Lane, generation: Generation, block_count: int) -> None:
+    async def _scrub(self, queue: _SetQueue, generation: Generation, block_count: int) -> None:
         comparator = self._comparator
-        scope = lane.replica_set.scope.clip(lane.scrub_cursor)
+        scope = queue.replica_set.scope.clip(queue.scrub_cursor)
         async with comparator.reserve_judges():
             end, scope = await comparator.judges.plan_batch(
                 scope, generation, block_count, block_count, False, comparator.statistics.traffic
             )
         if len(scope.extents):
-            end = min(end, await self._compare_scope(lane, generation, scope, skip_holes=True))
-        lane.scrub_cursor = end % ADDRESS_LIMIT
+            end = min(end, await self._compare_scope(queue, generation, scope, skip_holes=True))
+        queue.scrub_cursor = end % ADDRESS_LIMIT
 
     async def _compare_scope(
-        self, lane: _Lane, generation: Generation, scope: Scope, skip_holes: bool
+        self, queue: _SetQueue, generation: Generation, scope: Scope, skip_holes: bool
     ) -> int:
-        replica_set = lane.replica_set
+        replica_set = queue.replica_set
         handle = create_handle(replica_set.index)
         request = ScanRequest(handle, scope, skip_holes, 1, False, may_end_early=skip_holes)
         group = self._comparator.create_group(replica_set)
         batch = await self._comparator.compare(replica_set, group, request, generation, False)
         if batch.undecided:
-            room = _MAX_UNDECIDED_BLOCKS - sum(len(item.addresses) for item in lane.undecided)
+            room = _MAX_UNDECIDED_BLOCKS - sum(len(item.addresses) for item in queue.undecided)
             if room > 0:
                 mask = np.arange(len(batch.undecided.addresses)) < room
-                lane.undecided.append(batch.undecided.select_blocks(mask))
+                queue.undecided.append(batch.undecided.select_blocks(mask))
         return batch.end
 
-    async def _recheck_blocks(self, lane: _Lane) -> None:
+    async def _recheck_blocks(self, queue: _SetQueue) -> None:
         """Blocks that stay undecided were written again, so a later round has them."""
         now = self._faults.get_time()
-        while lane.undecided and lane.undecided[0].seconds + self._heal_window <= now:
-            group = self._comparator.create_group(lane.replica_set)
-            await self._comparator.recheck(lane.replica_set, group, lane.undecided[0])
-            lane.undecided.popleft()
+        while queue.undecided and queue.undecided[0].seconds + self._heal_window <= now:
+            group = self._comparator.create_group(queue.replica_set)
+            await self._comparator.recheck(queue.replica_set, group, queue.undecided[0])
+            queue.undecided.popleft()

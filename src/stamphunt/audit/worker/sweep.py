@@ -116,10 +116,10 @@ class Sweep:
         while not self.is_complete:
             self._has_read = False
             try:
-                has_room = self._undecided_count < _MAX_UNDECIDED_BLOCKS
+                has_capacity = self._undecided_count < _MAX_UNDECIDED_BLOCKS
                 if len(self._unchecked_files):
                     await self._check_files(generation)
-                elif has_room and self._passed_count < self.total_blocks:
+                elif has_capacity and self._passed_count < self.total_blocks:
                     await self._compare_batch(generation)
                 elif self._undecided:
                     await self._recheck_blocks()

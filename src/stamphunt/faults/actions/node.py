@@ -38,8 +38,8 @@ class NodeFaults:
         has_services: bool,
     ) -> None:
         spec = self._spec = context.spec
-        self._run_directory = context.safe_directory
-        self._directory = get_node_directory(context.safe_directory, format_name(role, index))
+        self._run_directory = context.machine_directory
+        self._directory = get_node_directory(context.machine_directory, format_name(role, index))
         self._processes = processes
         self._is_external = is_external(role, has_services)
         hooks = host_config.get_hooks(spec, role, index, self._is_external)

@@ -72,7 +72,7 @@ def find_unhealed_wipe(events: Sequence[FaultEvent], now: float) -> int | None:
     return wiped_index if now < deadline else None
 
 
-def list_bystanders(spec: RunSpec, fault: FaultSettings, index: int) -> list[int]:
+def list_colocated_servers(spec: RunSpec, fault: FaultSettings, index: int) -> list[int]:
     """Return the other servers that `fault` on node `index` hits, because they share a machine."""
     if fault.action != "partition" or is_local_run(spec):
         return []

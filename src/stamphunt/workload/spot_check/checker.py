@@ -209,8 +209,8 @@ class SpotChecker:
     async def _check_range(self, check: _Check) -> None:
         suspects = await self._find_suspects(check) - self.quarantined
         self.check_count += 1
-        has_room = len(self.quarantined) < self._max_quarantined_count
-        if suspects and has_room and self._quarantines.take_tokens():
+        has_capacity = len(self.quarantined) < self._max_quarantined_count
+        if suspects and has_capacity and self._quarantines.take_tokens():
             self.quarantined |= suspects
             logger.info("quarantined addresses=%s", sorted(suspects))
             try:
