@@ -12,7 +12,7 @@ import numpy as np
 from benchmarks.support.read_oracle import replay_history
 from benchmarks.support.scenarios import read_json_lines
 from stamphunt.archive.saved_shard import open_saved_run
-from stamphunt.filestore.topology import Topology, get_server_name
+from stamphunt.filestore.topology import GroupTopology, get_server_name
 from stamphunt.model.layout import make_address, split_address
 from stamphunt.model.records import RecordKind
 from stamphunt.model.run import RunSpec
@@ -77,7 +77,7 @@ class _Replicas:
         spec = msgspec.json.decode((directory / "run.json").read_bytes(), type=RunSpec)
         self.layout = spec.layout
         self._directory = directory
-        self._topology = Topology(spec)
+        self._topology = GroupTopology(spec)
         self._groups = self._topology.compute_groups()
 
     def get_address(self, entry):

@@ -6,8 +6,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from stamphunt.filestore.gateway import _Entry, _Route
-from stamphunt.filestore.messages import Kind, Operation, Result, Status
+from stamphunt.filestore.gateway import _Entry, _GroupRoute
+from stamphunt.filestore.messages import Kind, Result, Status, StoreOperation
 from stamphunt.runtime.latency import AdaptiveTimeout
 from tests.support.simulation.loop import SimulatedLoop
 
@@ -27,7 +27,7 @@ async def collect_statuses(latencies):
     """One operation is queued during each batch."""
 
     def queue_operation():
-        operation = Operation(0, 0, Kind.READ, 0, 1, 1, 1, time.monotonic() + TIMEOUT_SECONDS)
+        operation = StoreOperation(0, 0, Kind.READ, 0, 1, 1, 1, time.monotonic() + TIMEOUT_SECONDS)
         route.queue.append(_Entry(operation, session, 0))
         route.has_queued.set()
 
@@ -38,7 +38,7 @@ async def collect_statuses(latencies):
         return [Result(operation.id, Status.OK) for operation in operations]
 
     spec, session = SimpleNamespace(layout=SimpleNamespace(block_size=512)), Session()
-    route = _Route(SimpleNamespace(network=None, spec=spec), [0], AdaptiveTimeout(1e9))
+    route = _GroupRoute(SimpleNamespace(network=None, spec=spec), [0], AdaptiveTimeout(1e9))
     route._send_batch, operation_count = send_batch, len(latencies) + 1
     queue_operation()
     task = asyncio.create_task(route.run())

@@ -4,7 +4,7 @@ import threading
 from stamphunt.filestore import storage
 from stamphunt.filestore.data_files import FILES_DIRECTORY
 from stamphunt.filestore.messages import Change, Trim
-from stamphunt.filestore.topology import Topology
+from stamphunt.filestore.topology import GroupTopology
 from stamphunt.model.scenario import MIB, Scenario
 from stamphunt.runtime.disk import Disk
 from tests.support.nodes import create_spec, wait_until
@@ -13,7 +13,7 @@ from tests.support.nodes import create_spec, wait_until
 async def test_volatile_replica_files_are_updated_while_a_sync_hangs(tmp_path, monkeypatch):
     """Otherwise a slow disk leaves replicas stale beyond the heal window, without any fault."""
     spec = create_spec([], Scenario(), server_count=9)
-    server = storage.Storage(Disk(tmp_path, volatile=True), Topology(spec), [0], MIB)
+    server = storage.Storage(Disk(tmp_path, volatile=True), GroupTopology(spec), [0], MIB)
     await server.open()
     is_syncing, may_return = threading.Event(), threading.Event()
     monkeypatch.setattr(storage, "_sync_files", lambda _: (is_syncing.set(), may_return.wait()))

@@ -1,9 +1,9 @@
-from stamphunt.filestore.wal import Recovery, WriteAheadLog
+from stamphunt.filestore.wal import Recovery, StoreLog
 from stamphunt.runtime.disk import QUOTA_FILE, Disk
 
 
 def open_log(directory):
-    log = WriteAheadLog(Disk(directory), 1 << 16)
+    log = StoreLog(Disk(directory), 1 << 16)
     return log, log.recover()
 
 

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from stamphunt.judge.block_index import sorted_index
-from stamphunt.judge.block_index.files import CorruptFileError, FileStore
+from stamphunt.judge.block_index.files import CorruptFileError, IndexDirectory
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.rule import heap
 from stamphunt.model.records import RecordKind
@@ -22,7 +22,7 @@ def test_sorted_index_equals_a_dictionary(seed, has_executor, tmp_path, monkeypa
     monkeypatch.setattr(sorted_index, "SEGMENT_ROWS", 700)
     monkeypatch.setattr(sorted_index, "MAX_UNSAVED_ROWS", 100)
     rng, key_limit = random.Random(seed), 6000
-    index, expected = sorted_index.SortedIndex(FileStore(tmp_path), 3), {}
+    index, expected = sorted_index.SortedIndex(IndexDirectory(tmp_path), 3), {}
     index.executor = ThreadPoolExecutor(1) if has_executor else None
     for generation in range(80):
         keys = sorted(rng.sample(range(key_limit), rng.choice([1, 30, 400])))
@@ -59,7 +59,7 @@ def test_sorted_index_equals_a_dictionary(seed, has_executor, tmp_path, monkeypa
 
 
 def test_error_of_a_merge_step_on_an_executor_reaches_the_caller(tmp_path):
-    index = sorted_index.SortedIndex(FileStore(tmp_path / "index"), 3)
+    index = sorted_index.SortedIndex(IndexDirectory(tmp_path / "index"), 3)
     for start in range(sorted_index.MERGE_FAN_IN):
         index.add_rows((start * 30_000 + np.arange(30_000)).reshape(-1, 3))
     shutil.rmtree(tmp_path / "index")

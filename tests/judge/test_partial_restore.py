@@ -5,7 +5,7 @@ import pytest
 
 from stamphunt.judge.block_index import sorted_index
 from stamphunt.judge.block_index.files import CorruptFileError
-from stamphunt.judge.block_index.segment import Segment
+from stamphunt.judge.block_index.segment import IndexSegment
 from stamphunt.judge.judge import Judge
 from stamphunt.model.records import RecordKind
 from tests.support.judge_histories import LAYOUT, History, get_legal_stamps
@@ -30,8 +30,10 @@ def test_few_segments_are_verified_and_damage_never_changes_the_answer(tmp_path,
         restored = Judge.restore(LAYOUT, "regular", tmp_path, paths, only_address=address)
         return get_legal_stamps(restored, address)
 
-    opened_paths, open_segment = set(), Segment.open
-    monkeypatch.setattr(Segment, "open", lambda path: opened_paths.add(path) or open_segment(path))
+    opened_paths, open_segment = set(), IndexSegment.open
+    monkeypatch.setattr(
+        IndexSegment, "open", lambda path: opened_paths.add(path) or open_segment(path)
+    )
     for address, stamps in enumerate(expected):
         opened_paths.clear()
         assert restore_stamps(address) == stamps

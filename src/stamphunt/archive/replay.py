@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from stamphunt.archive.saved_shard import SavedShard
 from stamphunt.journal.errors import HistoryLostError
-from stamphunt.judge.content_store import FileStore
+from stamphunt.judge.content_store import ContentStore
 from stamphunt.judge.events import EventLog
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.results import JudgeCounts
@@ -34,7 +34,7 @@ def replay_shards(
     def replay_shard(saved: SavedShard) -> Replay:
         shard_directory = directory / str(saved.shard)
         judge = Judge(spec.layout, consistency, shard_directory / "judge")
-        events = EventLog(FileStore(shard_directory))
+        events = EventLog(ContentStore(shard_directory))
         evidence_gaps = _apply_log(spec, saved, judge, events, cancellation)
         return Replay(events, evidence_gaps, _count_operations(judge.counts))
 

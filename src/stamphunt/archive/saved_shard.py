@@ -9,7 +9,7 @@ from pathlib import Path
 
 from stamphunt.journal.archive import Archive
 from stamphunt.journal.client import HistoryLostError
-from stamphunt.judge.content_store import FileStore
+from stamphunt.judge.content_store import ContentStore
 from stamphunt.judge.protocol import Checkpoint
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.errors import ConfigurationError
@@ -27,7 +27,7 @@ class SavedShard:
         self.directory = run_directory / HISTORY_DIRECTORY / f"shard-{shard}"
         self.log_directory = self.directory / "log"
         self.checkpoint_path = self.directory / "checkpoint.json"
-        self.store = FileStore(self.directory / "files")
+        self.store = ContentStore(self.directory / "files")
 
     def read_checkpoint(self) -> Checkpoint:
         if not self.checkpoint_path.exists():

@@ -13,7 +13,7 @@ from stamphunt.journal.archive import Archive, write_archive
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge import protocol
 from stamphunt.judge.client import HistoryClient
-from stamphunt.judge.content_store import DamagedFileError, FileStore, describe_file
+from stamphunt.judge.content_store import ContentStore, DamagedFileError, describe_file
 from stamphunt.judge.protocol import Checkpoint, StoredFile
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import replace_file, sync_directory
@@ -69,7 +69,7 @@ async def _copy_checkpoint(history: HistoryClient, saved: SavedShard, position: 
 
 
 async def _copy_file(
-    history: HistoryClient, shard: int, file: StoredFile, store: FileStore
+    history: HistoryClient, shard: int, file: StoredFile, store: ContentStore
 ) -> None:
     path = store.create_temporary_path()
     with path.open("wb") as stream:

@@ -26,14 +26,14 @@ class Machine(Section, frozen=True, kw_only=True):
     host_config: str = ""  # the path on that machine, which the launcher passes to its node
 
 
-class Coordinator(Section, frozen=True, kw_only=True):
+class CoordinatorMachine(Section, frozen=True, kw_only=True):
     address: str
     port: Port = 6900
 
 
 class Cluster(Section, frozen=True, kw_only=True):
     etcd: Annotated[list[str], Meta(min_length=1)]
-    coordinator: Coordinator
+    coordinator: CoordinatorMachine
     machines: Annotated[list[Machine], Meta(min_length=1)]
     name: Annotated[str, Meta(pattern=r"^[\w.-]+$")] = "default"
     credentials: str = "credentials"  # relative paths start at the cluster file

@@ -9,9 +9,9 @@ from stamphunt.filestore.messages import (
     COMPLETE,
     SUBMIT,
     WAIT_UNTIL_CONNECTED,
-    Operation,
     Result,
     Status,
+    StoreOperation,
 )
 from stamphunt.transport.connection import Connection
 from stamphunt.transport.method import ConnectError, RpcError
@@ -34,7 +34,7 @@ class GatewayClient:
         self._on_results = on_results
         self._connection: Connection | None = None
         self._connect_task: asyncio.Task[None] | None = None
-        self._unsent: list[Operation] = []
+        self._unsent: list[StoreOperation] = []
         self._sent_ids: set[int] = set()
         network.register(COMPLETE, _dispatch_results)
 
@@ -49,7 +49,7 @@ class GatewayClient:
             with suppress(RpcError):
                 await self._connection.call(WAIT_UNTIL_CONNECTED, None, _WARM_UP_TIMEOUT_SECONDS)
 
-    def submit(self, operations: list[Operation]) -> None:
+    def submit(self, operations: list[StoreOperation]) -> None:
         if self._connection is not None:
             self._send_operations(self._connection, operations)
             return
@@ -63,7 +63,7 @@ class GatewayClient:
         if self._connection is not None:
             self._connection.close()
 
-    def _send_operations(self, connection: Connection, operations: list[Operation]) -> None:
+    def _send_operations(self, connection: Connection, operations: list[StoreOperation]) -> None:
         start = size = 0
         for index, operation in enumerate(operations):
             self._sent_ids.add(operation.id)

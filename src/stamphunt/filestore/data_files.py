@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 
 from stamphunt.filestore.messages import Extent, Write
-from stamphunt.filestore.topology import Topology
+from stamphunt.filestore.topology import GroupTopology
 from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT, make_address
 from stamphunt.runtime.disk import Disk, File, sync_directory
 
@@ -16,7 +16,7 @@ NO_SPACE_ERRORS = errno.ENOSPC, errno.EDQUOT
 
 
 class DataFiles:
-    def __init__(self, disk: Disk, topology: Topology, group_indexes: list[int]) -> None:
+    def __init__(self, disk: Disk, topology: GroupTopology, group_indexes: list[int]) -> None:
         self._disk = disk
         self._topology = topology
         self._layout = topology.layout

@@ -17,11 +17,11 @@ from stamphunt.filestore.messages import (
     SUBMIT,
     WAIT_UNTIL_CONNECTED,
     Kind,
-    Operation,
     Result,
     Status,
+    StoreOperation,
 )
-from stamphunt.filestore.topology import Topology, get_server_name
+from stamphunt.filestore.topology import GroupTopology, get_server_name
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.latency import AdaptiveTimeout
 from stamphunt.transport.connection import Connection
@@ -43,12 +43,12 @@ _WARM_UP_SECONDS_PER_SERVER = 0.05
 
 
 class _Entry(NamedTuple):
-    operation: Operation
+    operation: StoreOperation
     session: Connection
     retry_deadline: float
 
 
-class _Route:
+class _GroupRoute:
     """The queue of one group. One batch is in flight, so batches grow with the load."""
 
     def __init__(self, context: NodeContext, members: list[int], timeout: AdaptiveTimeout) -> None:
@@ -108,7 +108,7 @@ class _Route:
             batch.append(self.queue.popleft())
         return batch
 
-    async def _send_batch(self, operations: list[Operation]) -> list[Result]:
+    async def _send_batch(self, operations: list[StoreOperation]) -> list[Result]:
         if self._connection is not None and self._connection.is_closed:
             self._connection, self._has_write_error = None, True
         # As after a failed writeback in a file system, a lost connection fails the next writes
@@ -134,7 +134,7 @@ class _Route:
             self._has_write_error = True
             return self._fail_batch(operations)
 
-    def _fail_batch(self, operations: list[Operation]) -> list[Result]:
+    def _fail_batch(self, operations: list[StoreOperation]) -> list[Result]:
         """A write that may have reached a primary is never sent again."""
         results = []
         for operation in operations:
@@ -238,10 +238,10 @@ async def _connect_to_servers(context: NodeContext) -> None:
 
 async def run_gateway(context: NodeContext) -> None:
     timeout = AdaptiveTimeout(_SUSPICION_SECONDS / 2, _SUSPICION_SECONDS)
-    groups = Topology(context.spec).compute_groups()
-    routes = [_Route(context, members, timeout) for members in groups]
+    groups = GroupTopology(context.spec).compute_groups()
+    routes = [_GroupRoute(context, members, timeout) for members in groups]
 
-    def enqueue_operations(operations: list[Operation], session: Connection) -> None:
+    def enqueue_operations(operations: list[StoreOperation], session: Connection) -> None:
         deadline = time.monotonic() + _RETRY_TIMEOUT_SECONDS
         for operation in operations:
             route = routes[operation.group_index]

@@ -14,10 +14,10 @@ from stamphunt.filestore.messages import (
     PROBE,
     Extent,
     Leader,
-    Operation,
     Result,
     Round,
     SealReply,
+    StoreOperation,
     Write,
 )
 from stamphunt.filestore.primary import HEARTBEAT_SECONDS, Primary, create_retry_results
@@ -82,7 +82,7 @@ class Group:
             self.claimed_epoch = 0
             await asyncio.sleep(_STAGGER_SECONDS)
 
-    def execute(self, operations: list[Operation]) -> Awaitable[list[Result]] | list[Result]:
+    def execute(self, operations: list[StoreOperation]) -> Awaitable[list[Result]] | list[Result]:
         if self._primary is not None:
             return self._primary.submit(operations)
         return create_retry_results(operations, self._index)

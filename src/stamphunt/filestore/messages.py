@@ -30,7 +30,7 @@ class Status(IntEnum):
     RETRY = 3  # sending the operation again is safe; only gateways see this
 
 
-class Operation(Struct, array_like=True, gc=False):
+class StoreOperation(Struct, array_like=True, gc=False):
     id: int  # unique in its connection to the gateway
     group_index: int
     kind: Kind
@@ -83,12 +83,12 @@ class SealReply(Struct, array_like=True):
 Leader = tuple[int, int]  # epoch, server index
 
 # Session to gateway, and back. Both are notifications.
-SUBMIT: Method[list[Operation], None] = Method("filestore.submit", list[Operation], None)
+SUBMIT: Method[list[StoreOperation], None] = Method("filestore.submit", list[StoreOperation], None)
 COMPLETE: Method[list[Result], None] = Method("filestore.complete", list[Result], None)
 
 # Gateway to server. EXECUTE takes operations of one group, and returns results in their order.
-EXECUTE: Method[list[Operation], list[Result]] = Method(
-    "filestore.execute", list[Operation], list[Result]
+EXECUTE: Method[list[StoreOperation], list[Result]] = Method(
+    "filestore.execute", list[StoreOperation], list[Result]
 )
 # (group, known epoch, wait seconds): report a suspect primary, and wait for a later epoch.
 LOCATE: Method[tuple[int, int, float], Leader] = Method(

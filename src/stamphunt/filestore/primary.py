@@ -24,16 +24,16 @@ from stamphunt.filestore.messages import (
     Change,
     Extent,
     Kind,
-    Operation,
     Result,
     Round,
     Status,
+    StoreOperation,
     Trim,
     Write,
 )
 from stamphunt.filestore.primary_bugs import PrimaryBugs
 from stamphunt.filestore.replica_bugs import ReplicaBugs
-from stamphunt.filestore.replica_set import DeposedError, ReplicaSet
+from stamphunt.filestore.replica_set import DeposedError, FollowerSet
 from stamphunt.filestore.replica_state import merge_fences
 from stamphunt.filestore.server_context import ServerContext
 from stamphunt.metadata.store import MetadataUnavailableError
@@ -46,16 +46,16 @@ _UNAVAILABLE_WAIT_SECONDS = 0.5  # how long requests queue while the group canno
 _HANDOVER_SECONDS = 1.0
 _MAX_RESERVED_COUNT = 200_000
 
-_Task = tuple[Operation, Result]
+_Task = tuple[StoreOperation, Result]
 
 
-class _Request(NamedTuple):
-    operations: list[Operation]
+class _QueuedRequest(NamedTuple):
+    operations: list[StoreOperation]
     results: list[Result]  # at any moment, what is true if the epoch ends
     reply: asyncio.Future[list[Result]]
 
 
-def create_retry_results(operations: list[Operation], server_index: int) -> list[Result]:
+def create_retry_results(operations: list[StoreOperation], server_index: int) -> list[Result]:
     return [Result(operation.id, Status.RETRY, server_index) for operation in operations]
 
 
@@ -74,19 +74,19 @@ class Primary:
         self._members = members
         self._group_index = members[0]
         self._has_work = asyncio.Event()
-        self._replicas = ReplicaSet(
+        self._replicas = FollowerSet(
             server, self._group_index, membership, expected_peers, self._has_work.set
         )
-        self._queue: deque[_Request] = deque()
-        self._round_requests: list[_Request] = []
+        self._queue: deque[_QueuedRequest] = deque()
+        self._round_requests: list[_QueuedRequest] = []
         self._reserved_extents: set[Extent] = set()  # on every in-sync replica
         self._replica_bugs = replica_bugs
         self._bugs = PrimaryBugs(server.injector, server.storage.files, server.node.spec.contract)
 
-    def submit(self, operations: list[Operation]) -> asyncio.Future[list[Result]]:
+    def submit(self, operations: list[StoreOperation]) -> asyncio.Future[list[Result]]:
         reply: asyncio.Future[list[Result]] = asyncio.get_running_loop().create_future()
         self._queue.append(
-            _Request(operations, create_retry_results(operations, self._index), reply)
+            _QueuedRequest(operations, create_retry_results(operations, self._index), reply)
         )
         self._has_work.set()
         return reply
@@ -191,7 +191,7 @@ class Primary:
                 tasks[task[0].kind].append(task)
         return tasks
 
-    def _read_blocks(self, operation: Operation, result: Result) -> Status:
+    def _read_blocks(self, operation: StoreOperation, result: Result) -> Status:
         try:
             data = self._storage.files.read_blocks(operation.address, operation.block_count)
         except OSError as error:

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from stamphunt.filestore.data_files import DataFiles, split_blocks
 from stamphunt.filestore.injector import Injector
-from stamphunt.filestore.messages import Operation, Result, Write
+from stamphunt.filestore.messages import Result, StoreOperation, Write
 from stamphunt.model.scenario import Contract
 
 _WRITE_BACK_SECONDS = 0.5
@@ -73,8 +73,8 @@ class PrimaryBugs:
         return b"".join(blocks.values())
 
     def select_writes(
-        self, tasks: list[tuple[Operation, Result]]
-    ) -> tuple[list[tuple[Operation, Result]], list[Write]]:
+        self, tasks: list[tuple[StoreOperation, Result]]
+    ) -> tuple[list[tuple[StoreOperation, Result]], list[Write]]:
         """Return the writes to acknowledge after the round, and the data to replicate in it."""
         if not self._injector.has_bugs:
             return tasks, [(operation.address, operation.data) for operation, _ in tasks]
@@ -104,7 +104,7 @@ class PrimaryBugs:
             if stuck.fence_time is None and fences.get(stuck.session_id, -1) >= stuck.sequence:
                 stuck.fence_time = now
 
-    def observe_refusal(self, operation: Operation, server_indexes: list[int]) -> None:
+    def observe_refusal(self, operation: StoreOperation, server_indexes: list[int]) -> None:
         """Inject refused_write_applied: the replicas that had space do not roll the block back."""
         self._injector.observe_write(operation.session_id)
         if not server_indexes or not self._injector.is_active("refused_write_applied"):
@@ -122,7 +122,7 @@ class PrimaryBugs:
         """Complete reverse_heal: the next round writes a follower's stale blocks everywhere."""
         self._adopted += stale_blocks
 
-    def _stall_write(self, operation: Operation) -> bool:
+    def _stall_write(self, operation: StoreOperation) -> bool:
         """Start late_write: the write fails, but a block stays in a queue that fences overlook."""
         if not self._injector.is_active("late_write"):
             return False

@@ -3,7 +3,7 @@
 from stamphunt.filestore.data_files import DataFiles, split_blocks
 from stamphunt.filestore.injector import Injector
 from stamphunt.filestore.messages import Write
-from stamphunt.filestore.topology import Topology
+from stamphunt.filestore.topology import GroupTopology
 from stamphunt.model.content import SECTOR_SIZE
 from stamphunt.model.layout import make_address
 
@@ -12,7 +12,7 @@ _DRAW_COUNT = 8
 
 class ReplicaBugs:
     def __init__(
-        self, injector: Injector, files: DataFiles, topology: Topology, group_index: int
+        self, injector: Injector, files: DataFiles, topology: GroupTopology, group_index: int
     ) -> None:
         self._injector = injector
         self._random = injector.random

@@ -25,7 +25,7 @@ class DeposedError(Exception):
     """The group has a later epoch."""
 
 
-class ReplicaSet:
+class FollowerSet:
     def __init__(
         self,
         server: ServerContext,

@@ -8,13 +8,13 @@ from stamphunt.filestore.group import Group
 from stamphunt.filestore.injector import Injector
 from stamphunt.filestore.server_context import ServerContext
 from stamphunt.filestore.storage import Storage, compute_segment_bytes
-from stamphunt.filestore.topology import Topology
+from stamphunt.filestore.topology import GroupTopology
 from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.network import Network
 
 
 async def run_server(context: NodeContext) -> None:
-    topology = Topology(context.spec)
+    topology = GroupTopology(context.spec)
     memberships = [members for members in topology.compute_groups() if context.index in members]
     segment_bytes = compute_segment_bytes(context.spec.scenario, topology.group_count)
     storage = Storage(

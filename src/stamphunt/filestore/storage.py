@@ -16,8 +16,8 @@ from stamphunt.filestore.data_files import NO_SPACE_ERRORS, DataFiles, split_blo
 from stamphunt.filestore.failure_detector import wait_for_event
 from stamphunt.filestore.messages import Change, Extent
 from stamphunt.filestore.replica_state import ReplicaState
-from stamphunt.filestore.topology import REPLICA_COUNT, Topology
-from stamphunt.filestore.wal import RECORD_OVERHEAD_BYTES, WriteAheadLog
+from stamphunt.filestore.topology import REPLICA_COUNT, GroupTopology
+from stamphunt.filestore.wal import RECORD_OVERHEAD_BYTES, StoreLog
 from stamphunt.model.scenario import MIB, Scenario
 from stamphunt.runtime.disk import Disk, File
 
@@ -53,9 +53,9 @@ def compute_segment_bytes(scenario: Scenario, server_count: int) -> int:
 
 class Storage:
     def __init__(
-        self, disk: Disk, topology: Topology, group_indexes: list[int], segment_bytes: int
+        self, disk: Disk, topology: GroupTopology, group_indexes: list[int], segment_bytes: int
     ) -> None:
-        self._wal = WriteAheadLog(disk, segment_bytes)
+        self._wal = StoreLog(disk, segment_bytes)
         self._is_volatile = disk.volatile
         snapshot_bytes = min(segment_bytes // 4, _MAX_SNAPSHOT_BYTES)
         self._max_dirty_count = snapshot_bytes // _ENCODED_EXTENT_BYTES // len(group_indexes)

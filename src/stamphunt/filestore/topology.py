@@ -48,7 +48,7 @@ def assign_groups(machine_indexes: Sequence[int]) -> list[list[int]]:
     return sorted(groups)
 
 
-class Topology:
+class GroupTopology:
     """Chunk `c`, counted over all files, belongs to group `c % group_count`."""
 
     def __init__(self, spec: RunSpec) -> None:

@@ -20,19 +20,19 @@ _RECORD_HEADER = struct.Struct("<QQI")  # number, synced number, payload length
 RECORD_OVERHEAD_BYTES = _CHECKSUM.size + _RECORD_HEADER.size
 
 
-class _Record(NamedTuple):
+class _LogRecord(NamedTuple):
     number: int
     synced_number: int  # the data files durably held the effects of all records up to this one
     payload: bytes
 
 
-class Recovery(NamedTuple):
+class RecoveredLog(NamedTuple):
     snapshot: bytes
     payloads: list[bytes]  # the records after the snapshot
     unsynced_payloads: list[bytes]  # the records whose effects the data files may lack
 
 
-class WriteAheadLog:
+class StoreLog:
     def __init__(self, disk: Disk, segment_bytes: int) -> None:
         self._disk = disk
         self._segment_bytes = segment_bytes
@@ -42,7 +42,7 @@ class WriteAheadLog:
         self.last_number = 0
         self.snapshot_number = 0
 
-    def recover(self) -> Recovery | None:
+    def recover(self) -> RecoveredLog | None:
         """Open the log, and return None if it is empty. Call `start_segment` before `append`."""
         self.close()
         for index in range(2):
@@ -65,7 +65,7 @@ class WriteAheadLog:
         self.last_number = current[-1].number
         synced_number = current[-1].synced_number
         records = [record for record in previous[1:] + current[1:] if record.payload]
-        return Recovery(
+        return RecoveredLog(
             snapshot=current[0].payload,
             payloads=[record.payload for record in current[1:] if record.payload],
             unsynced_payloads=[r.payload for r in records if r.number > synced_number],
@@ -105,13 +105,13 @@ def _compute_checksum(salt: int, header: bytes, payload: bytes) -> int:
     return xxhash.xxh3_64_intdigest(header, salt) ^ xxhash.xxh3_64_intdigest(payload, salt)
 
 
-def _read_segment(file: File) -> list[_Record]:
+def _read_segment(file: File) -> list[_LogRecord]:
     """Return the valid prefix of a segment."""
     if file.read(0, len(_MAGIC)) != _MAGIC:
         return []
     data = file.read(0, file.get_size())
     _, salt = _SEGMENT_HEADER.unpack_from(data)
-    records: list[_Record] = []
+    records: list[_LogRecord] = []
     offset = _SEGMENT_HEADER.size
     while (start := offset + RECORD_OVERHEAD_BYTES) <= len(data):
         header = data[offset + _CHECKSUM.size : start]
@@ -119,6 +119,6 @@ def _read_segment(file: File) -> list[_Record]:
         payload = data[start : start + length]
         if _CHECKSUM.unpack_from(data, offset) != (_compute_checksum(salt, header, payload),):
             break
-        records.append(_Record(number, synced_number, payload))
+        records.append(_LogRecord(number, synced_number, payload))
         offset = start + length
     return records

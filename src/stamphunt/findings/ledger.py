@@ -46,7 +46,7 @@ class BriefFindings(Struct):
 
 
 @dataclass
-class _Group:
+class _CauseCounts:
     count: int = 0
     detailed_count: int = 0
     unclassified_count: int = 0
@@ -73,7 +73,7 @@ class FindingLedger:
     def __init__(self, layout: Layout, waivers: Iterable[Waiver] = ()) -> None:
         self._waivers = {waiver.kind: waiver.reason for waiver in waivers}
         self._keys: dict[FindingKind, PairSet] = defaultdict(PairSet)
-        self._groups: dict[_Cause, _Group] = {}
+        self._groups: dict[_Cause, _CauseCounts] = {}
         self._admitted_count = 0
         self._admitted_by_cause: Counter[_Cause] = Counter()
         # A finding holds the bytes found, and possibly other bytes of each replica.
@@ -92,7 +92,7 @@ class FindingLedger:
         it admitted. So which findings are detailed does not depend on the order of the shards.
         """
         cause = _get_cause(summarize_finding(finding))
-        group = self._groups.get(cause, _Group())
+        group = self._groups.get(cause, _CauseCounts())
         cause_count = max(self._admitted_by_cause[cause], group.detailed_count)
         limit = self._max_detailed if cause_count < _RESERVED_PER_CAUSE else self._max_shared
         if self._get_used_capacity() >= limit:
@@ -116,7 +116,7 @@ class FindingLedger:
         is_new = self._get_keys(brief.kind).add(brief.addresses, brief.contents)
         addresses = brief.addresses[is_new]
         if len(addresses):
-            group = self._groups.setdefault(_get_cause(brief), _Group())
+            group = self._groups.setdefault(_get_cause(brief), _CauseCounts())
             group.count += len(addresses)
             group.file_indexes.update(np.unique(addresses >> FILE_SHIFT).tolist())
             if not has_operations and self._may_hide_unwaived_kind(brief):

@@ -27,7 +27,7 @@ _CHUNK_RECORDS = 1 << 18
 _MAX_PARALLEL_WRITES = 4
 
 
-class _Manifest(msgspec.Struct):
+class _LogManifest(msgspec.Struct):
     format_version: int
     shard: int
     end_position: int
@@ -43,7 +43,7 @@ async def write_archive(
 ) -> None:
     """Save the committed positions [0, `end_position`). The manifest is written last."""
     directory.mkdir(parents=True, exist_ok=True)
-    manifest = _Manifest(_FORMAT_VERSION, shard, int(end_position), [])
+    manifest = _LogManifest(_FORMAT_VERSION, shard, int(end_position), [])
     writes: list[asyncio.Task[None]] = []
     position = 0
     while position < manifest.end_position:
@@ -74,7 +74,7 @@ class Archive:
         """Raises ConfigurationError if `directory` has no valid manifest."""
         path = directory / _MANIFEST_FILE
         try:
-            manifest = msgspec.json.decode(path.read_bytes(), type=_Manifest)
+            manifest = msgspec.json.decode(path.read_bytes(), type=_LogManifest)
         except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
             raise ConfigurationError(f"cannot read the archive manifest {path}: {error}") from error
         if manifest.format_version != _FORMAT_VERSION:

@@ -45,7 +45,7 @@ class Head(Struct, frozen=True):
     format_version: int = 1
 
 
-class ShardState(NamedTuple):
+class CatalogEntry(NamedTuple):
     head: Head | None
     version: int
     watermark: int
@@ -61,17 +61,17 @@ class Catalog:
         self._saved_epoch = 0
         self.sealed_segments: list[Segment] = []  # contiguous from position 0
 
-    async def load_state(self) -> ShardState:
+    async def load_state(self) -> CatalogEntry:
         entries = await self._metadata.get_prefix(self._shard_prefix)
         watermark_entry = entries.get(self._shard_prefix + "watermark")
         watermark = int(watermark_entry.value) if watermark_entry else 0
         if (entry := entries.get(self._shard_prefix + "head")) is None:
-            return ShardState(None, ABSENT, watermark)
+            return CatalogEntry(None, ABSENT, watermark)
         head = json.decode(entry.value, type=Head)
         self._add_segment(head.previous)
-        return ShardState(head, entry.version, watermark)
+        return CatalogEntry(head, entry.version, watermark)
 
-    async def load_segments(self) -> ShardState:
+    async def load_segments(self) -> CatalogEntry:
         """Bring `sealed_segments` up to the open segment of the returned state."""
         state = await self.load_state()
         if state.head and self._get_sealed_end() < state.head.open.start:

@@ -26,7 +26,7 @@ _MAX_COMMIT_TIMES = 1 << 14
 _Append = tuple[bytes, Receiver[int]]
 
 
-class _Batch(Struct):
+class _ReplicationBatch(Struct):
     """The receiver of each member's acknowledgement."""
 
     leader: "Leader"
@@ -55,7 +55,7 @@ class Leader:
             for member in segment.members[1:]
         ]
         self._queue: deque[_Append] = deque()
-        self._batches: deque[_Batch] = deque()
+        self._batches: deque[_ReplicationBatch] = deque()
         self._is_send_scheduled = False
         self._next_offset = 0
         self._block_records = settings.block_records
@@ -106,9 +106,9 @@ class Leader:
             size = len(appends[0][0])
             while queue and (size := size + len(queue[0][0])) <= _BATCH_BYTES:
                 appends.append(queue.popleft())
-            self._send_batch(_Batch(self, appends, len(self.segment.members)))
+            self._send_batch(_ReplicationBatch(self, appends, len(self.segment.members)))
 
-    def _send_batch(self, batch: _Batch) -> None:
+    def _send_batch(self, batch: _ReplicationBatch) -> None:
         self._batches.append(batch)
         data = b"".join([data for data, _ in batch.appends])
         offsets = self._next_offset, self.committed_position - self.segment.start
@@ -142,7 +142,7 @@ class Leader:
             (blocks[block_offset],) = compress_records(records[start : start + size])
         return blocks
 
-    def _commit_batch(self, batch: _Batch) -> None:
+    def _commit_batch(self, batch: _ReplicationBatch) -> None:
         position, now, times = self.committed_position, self._loop.time(), self._commit_times
         if not times or now - times[-1][1] >= _COMMIT_TIME_RESOLUTION_SECONDS:
             times.append((position, now))

@@ -16,7 +16,7 @@ import zstandard
 from msgspec import Struct, msgpack
 
 from stamphunt.journal.blobs import Blob, BlobMismatchError, BlobStore, BlobUnavailableError
-from stamphunt.judge.content_store import DamagedFileError, FileStore
+from stamphunt.judge.content_store import ContentStore, DamagedFileError
 from stamphunt.judge.protocol import Checkpoint, StoredFile
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.store import ABSENT
@@ -72,7 +72,7 @@ class Publication:
 
 class CheckpointReplicator:
     def __init__(
-        self, context: NodeContext, blobs: BlobStore, shard: int, store: FileStore
+        self, context: NodeContext, blobs: BlobStore, shard: int, store: ContentStore
     ) -> None:
         self._metadata = context.metadata
         self._blobs = blobs

@@ -29,7 +29,7 @@ def describe_file(path: Path) -> StoredFile:
     return StoredFile(*hash_file(path))
 
 
-class FileStore:
+class ContentStore:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
 

@@ -7,7 +7,7 @@ from operator import attrgetter
 import zstandard
 from msgspec import msgpack
 
-from stamphunt.judge.content_store import FileStore
+from stamphunt.judge.content_store import ContentStore
 from stamphunt.judge.protocol import Event, RangeFile
 from stamphunt.judge.results import Note
 
@@ -22,7 +22,7 @@ def _estimate_size(event: Event) -> int:
 
 
 class EventLog:
-    def __init__(self, store: FileStore, files: Sequence[RangeFile] = ()) -> None:
+    def __init__(self, store: ContentStore, files: Sequence[RangeFile] = ()) -> None:
         """`files` is a result of `write_files`."""
         self._store = store
         self._files = list(files[:-1])

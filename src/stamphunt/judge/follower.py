@@ -18,7 +18,7 @@ from stamphunt.journal.blobs import BlobStore
 from stamphunt.journal.client import HistoryLostError, JournalClient, LogChunk
 from stamphunt.judge.block_index.files import CorruptFileError
 from stamphunt.judge.checkpoints import CheckpointLostError, CheckpointReplicator, Publication
-from stamphunt.judge.content_store import DamagedFileError, FileStore
+from stamphunt.judge.content_store import ContentStore, DamagedFileError
 from stamphunt.judge.operation_index.index import get_absorbable_files
 from stamphunt.judge.protocol import JudgeUnavailableError, ShardStatus
 from stamphunt.judge.scheduler import QueryScheduler
@@ -62,7 +62,7 @@ class ShardFollower:
         self._scheduler = scheduler
         self._shard = shard
         self._directory = context.disk.directory / "judge" / f"shard-{shard}"
-        self.store = FileStore(self._directory / "files")
+        self.store = ContentStore(self._directory / "files")
         self._replicator = CheckpointReplicator(context, blobs, shard, self.store)
         self._lost_version: int | None = None
         self._failure = ""

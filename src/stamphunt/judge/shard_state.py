@@ -11,7 +11,7 @@ from typing import Any, TypeVar, cast
 
 import numpy as np
 
-from stamphunt.judge.content_store import FileStore
+from stamphunt.judge.content_store import ContentStore
 from stamphunt.judge.events import EventLog
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.operation_index.index import OperationIndex
@@ -60,7 +60,7 @@ class GuardedJudge(Judge):
 def restore_judge(
     spec: RunSpec,
     checkpoint: Checkpoint,
-    store: FileStore,
+    store: ContentStore,
     directory: Path,
     link: Callable[[Path, Path], None] = os.link,
     only_address: int | None = None,
@@ -82,7 +82,7 @@ class ShardState:
         self,
         spec: RunSpec,
         shard: int,
-        store: FileStore,
+        store: ContentStore,
         directory: Path,
         checkpoint: Checkpoint | None,
     ) -> None:

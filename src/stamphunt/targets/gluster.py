@@ -25,12 +25,12 @@ _UNSUPPORTED_TRANSLATORS = {"features/shard": "sharded", "cluster/disperse": "di
 
 
 @dataclass(frozen=True)
-class Volume:
+class GlusterVolume:
     bricks: list[str]  # "host:/path", in the volume's order
     replica_sets: dict[str, list[str]]  # the bricks that hold data, by replicate translator
 
 
-def parse_graph(text: str) -> Volume:
+def parse_graph(text: str) -> GlusterVolume:
     """Parse a client's volfile. Raises ConfigurationError unless bricks hold plain copies."""
     bricks: dict[str, str] = {}
     replica_sets: dict[str, list[str]] = {}
@@ -50,10 +50,10 @@ def parse_graph(text: str) -> Volume:
             replica_sets[name] = members[:-1] if has_arbiter else members
     if not replica_sets:
         raise ConfigurationError("the volume is not replicated")
-    return Volume(list(bricks.values()), replica_sets)
+    return GlusterVolume(list(bricks.values()), replica_sets)
 
 
-def read_volume(mount: Path) -> Volume:
+def read_volume(mount: Path) -> GlusterVolume:
     try:
         return parse_graph((mount / _GRAPH_PATH).read_text(errors="replace"))
     except OSError as error:

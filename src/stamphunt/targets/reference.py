@@ -12,7 +12,7 @@ from stamphunt.filestore.membership import count_in_sync_replicas
 from stamphunt.filestore.messages import LAST_SEQUENCE
 from stamphunt.filestore.options import ReferenceOptions, parse_options
 from stamphunt.filestore.server import run_server
-from stamphunt.filestore.topology import REPLICA_COUNT, Topology, get_server_name
+from stamphunt.filestore.topology import REPLICA_COUNT, GroupTopology, get_server_name
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.model.placement import Placement
 from stamphunt.model.scenario import Contract, Scenario
@@ -31,7 +31,7 @@ class ReferenceTarget(Target):
 
     def __init__(self, context: NodeContext) -> None:
         super().__init__(context)
-        self._topology = Topology(context.spec)
+        self._topology = GroupTopology(context.spec)
         self._placement: Placement | None = None
         self._fence_session: ReferenceSession | None = None
 

@@ -9,8 +9,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from stamphunt.filestore.client import GatewayClient
-from stamphunt.filestore.messages import Kind, Operation, Result, Status
-from stamphunt.filestore.topology import Topology
+from stamphunt.filestore.messages import Kind, Result, Status, StoreOperation
+from stamphunt.filestore.topology import GroupTopology
 from stamphunt.model.arrays import Int64Array
 from stamphunt.targets.protocol import BlockStatus, IoBatch
 from stamphunt.transport.network import Network
@@ -36,7 +36,12 @@ class ReferenceSession:
     max_outstanding_requests = 4096
 
     def __init__(
-        self, network: Network, topology: Topology, host_index: int, session_id: int, timeout: float
+        self,
+        network: Network,
+        topology: GroupTopology,
+        host_index: int,
+        session_id: int,
+        timeout: float,
     ) -> None:
         """An overloaded gateway fails the requests that it cannot answer within `timeout`."""
         self._timeout = timeout
@@ -65,7 +70,7 @@ class ReferenceSession:
         for index, (first_address, is_write, sequence) in enumerate(requests):
             start = offsets[index]
             for address, count in topology.split_extent(first_address, offsets[index + 1] - start):
-                operation = Operation(
+                operation = StoreOperation(
                     next(self._ids),
                     topology.get_group_index(address),
                     Kind.WRITE if is_write else Kind.READ,
@@ -94,7 +99,7 @@ class ReferenceSession:
         """Return whether the groups now reject the session's writes up to `sequence`."""
         loop = asyncio.get_running_loop()
         operations = [
-            Operation(next(self._ids), group_index, Kind.FENCE, 0, 0, session_id, sequence)
+            StoreOperation(next(self._ids), group_index, Kind.FENCE, 0, 0, session_id, sequence)
             for group_index in group_indexes
         ]
         futures = {operation.id: loop.create_future() for operation in operations}

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from stamphunt.judge.content_store import DamagedFileError, FileStore
+from stamphunt.judge.content_store import ContentStore, DamagedFileError
 from stamphunt.judge.events import EventLog
 from stamphunt.judge.operation_index.index import OperationIndex
 from stamphunt.judge.operation_index.keys import PAGE_RECORDS
@@ -17,7 +17,7 @@ LAYOUT = create_spec([]).layout
 
 def build_index(directory, records, generator, is_merged=True):
     """Add `records` in random chunks, with lookups, merges, checkpoints and restarts in between."""
-    store = FileStore(directory)
+    store = ContentStore(directory)
     index = OperationIndex(LAYOUT, store, buffer_entries=100_000)
     position = 0
     while position < len(records):
@@ -98,7 +98,7 @@ async def test_evidence_of_a_hot_block_reads_few_pages(tmp_path):
 
 
 def test_event_log_never_splits_a_position_and_survives_restarts(tmp_path):
-    store, expected = FileStore(tmp_path), []
+    store, expected = ContentStore(tmp_path), []
     log = EventLog(store)
     for position in range(0, 60, 2):
         events = [Note(position, bytes([index]) * 100_000) for index in range(3)]

@@ -36,7 +36,7 @@ class ScriptedReplica:
 
 @contextlib.asynccontextmanager
 async def run_checked_load(directory, **workload):
-    """Yield the harness, its most often written address, and the overrides of one of its replicas."""
+    """Yield the harness, its most often written address, and the overrides of one replica."""
     async with run_load(directory, block_writes_per_second=500, **workload) as harness:
         replicas = [ScriptedReplica(harness.store.blocks, {}) for _ in harness.scanners]
         harness.open_replica = replicas.__getitem__

@@ -48,7 +48,7 @@ def verify_contents(path: Path, contents: memoryview) -> None:
         raise CorruptFileError(f"{path} does not match its length={length} and checksum")
 
 
-class FileStore:
+class IndexDirectory:
     """Creates files in `directory`, and deletes those that the last checkpoint does not need."""
 
     def __init__(self, directory: Path | None) -> None:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from stamphunt.judge.block_index.files import FileStore
+from stamphunt.judge.block_index.files import IndexDirectory
 from stamphunt.judge.block_index.sorted_index import SortedIndex
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.findings import FindingKind
@@ -31,7 +31,7 @@ class Tombstone(NamedTuple):
 
 
 class OutcomeIndex:
-    def __init__(self, files: FileStore) -> None:
+    def __init__(self, files: IndexDirectory) -> None:
         self.index = SortedIndex(files, _ROW_WIDTH)
         self._buffer: dict[_Identity, list[int]] = {}
 

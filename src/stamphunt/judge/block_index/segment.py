@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 
 from stamphunt.judge.block_index import kernels
-from stamphunt.judge.block_index.files import FileStore, get_body, map_file, verify_contents
+from stamphunt.judge.block_index.files import IndexDirectory, get_body, map_file, verify_contents
 from stamphunt.model.arrays import Int64Array
 
 _ROWS_PER_FILTER_WORD = 5
@@ -22,7 +22,7 @@ def freeze_array(array: Int64Array) -> Int64Array:
     return view
 
 
-class Segment:
+class IndexSegment:
     def __init__(self, rows: Int64Array, summary: Int64Array) -> None:
         self.rows = freeze_array(rows)
         self.summary = freeze_array(summary)
@@ -33,21 +33,21 @@ class Segment:
         self._file: tuple[Path, memoryview] | None = None
 
     @classmethod
-    def create(cls, rows: Int64Array) -> "Segment":
+    def create(cls, rows: Int64Array) -> "IndexSegment":
         filter_size = len(rows) // _ROWS_PER_FILTER_WORD + 1
         summary = np.zeros(2 * _count_pages(len(rows)) + filter_size, np.int64)
         kernels.summarize_rows(freeze_array(rows), summary)
         return cls(rows, summary)
 
     @classmethod
-    def open(cls, path: Path) -> "Segment":
+    def open(cls, path: Path) -> "IndexSegment":
         contents = map_file(path)
         verify_contents(path, contents)
         segment = cls(*_split_body(contents))
         segment._file = path, contents
         return segment
 
-    def save(self, files: FileStore) -> Path:
+    def save(self, files: IndexDirectory) -> Path:
         """Move the segment from memory to a file, unless it is in one already."""
         if self._file is None:
             parts = np.array(self.rows.shape), self.rows, self.summary
@@ -65,7 +65,7 @@ class Segment:
         if self._file is not None:
             verify_contents(*self._file)
 
-    def release(self, files: FileStore) -> None:
+    def release(self, files: IndexDirectory) -> None:
         if self._file is not None:
             files.release_file(*self._file)
 
@@ -73,7 +73,7 @@ class Segment:
 def select_segment_paths(paths: list[Path], key: int) -> list[Path]:
     """Return the segments of a run that prove, once they are verified, what it has for `key`."""
     index = max(bisect_right(paths, key, key=_peek_first_key) - 1, 0)
-    is_in_gap = index + 1 < len(paths) and Segment.open(paths[index]).last_key < key
+    is_in_gap = index + 1 < len(paths) and IndexSegment.open(paths[index]).last_key < key
     return paths[index : index + 1 + is_in_gap]
 
 

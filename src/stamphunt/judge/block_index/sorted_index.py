@@ -12,8 +12,8 @@ from pathlib import Path
 import numpy as np
 
 from stamphunt.judge.block_index import kernels
-from stamphunt.judge.block_index.files import FileStore
-from stamphunt.judge.block_index.segment import Segment, freeze_array
+from stamphunt.judge.block_index.files import IndexDirectory
+from stamphunt.judge.block_index.segment import IndexSegment, freeze_array
 from stamphunt.model.arrays import Int64Array
 
 MERGE_FAN_IN = 4
@@ -26,7 +26,7 @@ NO_END = (1 << 63) - 1
 class _Run:
     """Segments with disjoint, ascending key ranges."""
 
-    def __init__(self, segments: list[Segment]) -> None:
+    def __init__(self, segments: list[IndexSegment]) -> None:
         self.segments = segments
         self.first_keys = np.array([segment.first_key for segment in segments])
         self.last_keys = np.array([segment.last_key for segment in segments])
@@ -61,7 +61,7 @@ class _Merge:
         self.runs = runs
         self.row_count = sum(run.row_count for run in runs)
         self.readers = [_RunReader(run) for run in runs]
-        self.segments: list[Segment] = []
+        self.segments: list[IndexSegment] = []
         self.buffer = np.empty((0, width), np.int64)
         self.buffered_count = 0
         self.step: Future[None] | None = None  # until it is done, its thread owns the fields above
@@ -94,7 +94,7 @@ def _merge_pair(parts: list[Int64Array], output: Int64Array | None = None) -> In
 
 
 class SortedIndex:
-    def __init__(self, files: FileStore, width: int) -> None:
+    def __init__(self, files: IndexDirectory, width: int) -> None:
         self._files = files
         self._width = width
         self._runs: list[_Run] = []  # the newest first
@@ -195,7 +195,7 @@ class SortedIndex:
         return paths
 
     def open_runs(self, runs: list[list[Path]]) -> None:
-        self._set_runs([_Run([Segment.open(path) for path in paths]) for paths in runs])
+        self._set_runs([_Run([IndexSegment.open(path) for path in paths]) for paths in runs])
 
     def _run_merge_step(self, merge: _Merge) -> None:
         """Changes only `merge`, so it may run on another thread."""
@@ -220,11 +220,11 @@ class SortedIndex:
         self._table = np.array(entries, np.int64).reshape(-1, kernels.TABLE_WIDTH)
         self._table_arrays = [(segment.rows, segment.summary) for segment in segments]
 
-    def _create_segment(self, rows: Int64Array) -> Segment:
+    def _create_segment(self, rows: Int64Array) -> IndexSegment:
         """Return a segment that does not refer to the memory of `rows`."""
         if self._files.directory is None or len(rows) <= MAX_UNSAVED_ROWS:
-            return Segment.create(rows.copy())
-        segment = Segment.create(rows)
+            return IndexSegment.create(rows.copy())
+        segment = IndexSegment.create(rows)
         segment.save(self._files)
         return segment
 

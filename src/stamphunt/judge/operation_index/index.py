@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
-from stamphunt.judge.content_store import FileStore
+from stamphunt.judge.content_store import ContentStore
 from stamphunt.judge.operation_index import keys
 from stamphunt.judge.operation_index.keys import MAX_RUN_PAGES, PAGE_RECORDS
 from stamphunt.judge.operation_index.merge import ENTRY_LIMIT, RunMerge, fits_in_run, select_merge
@@ -55,7 +55,7 @@ class OperationIndex:
     def __init__(
         self,
         layout: Layout,
-        store: FileStore,
+        store: ContentStore,
         files: Sequence[RangeFile] = (),
         buffer_entries: int = _BUFFER_ENTRIES,
     ) -> None:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import numpy as np
 
-from stamphunt.judge.content_store import FileStore
+from stamphunt.judge.content_store import ContentStore
 from stamphunt.judge.operation_index import keys
 from stamphunt.judge.operation_index.keys import MAX_RUN_PAGES, PAGE_RECORDS
 from stamphunt.judge.operation_index.runs import RunReader, RunWriter
@@ -34,7 +34,7 @@ def select_merge(runs: Sequence[RangeFile]) -> list[RangeFile]:
 
 
 class RunMerge:
-    def __init__(self, store: FileStore, runs: list[RangeFile], path: Path) -> None:
+    def __init__(self, store: ContentStore, runs: list[RangeFile], path: Path) -> None:
         """`path` is a new file outside the store, on the same file system."""
         self.runs = runs
         self._store = store

@@ -14,7 +14,7 @@ from typing import BinaryIO
 import numpy as np
 import zstandard
 
-from stamphunt.judge.content_store import DamagedFileError, FileStore
+from stamphunt.judge.content_store import ContentStore, DamagedFileError
 from stamphunt.judge.protocol import StoredFile
 from stamphunt.model.arrays import Int64Array
 
@@ -59,7 +59,7 @@ def encode_run(values: Int64Array) -> bytes:
 class RunReader:
     """Keeps the table in memory, and no file open. Everything raises DamagedFileError."""
 
-    def __init__(self, store: FileStore, file: StoredFile) -> None:
+    def __init__(self, store: ContentStore, file: StoredFile) -> None:
         self._path = store.get_path(file.digest)
         self._file = file
         with self._open_file() as descriptor:

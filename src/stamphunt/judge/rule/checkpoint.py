@@ -27,7 +27,7 @@ class Progress(msgspec.Struct, kw_only=True):
     mixed_bytes: dict[int, bytes]
 
 
-class _Manifest(msgspec.Struct, kw_only=True):
+class _RuleManifest(msgspec.Struct, kw_only=True):
     progress: Progress
     heap: bytes
     active_slots: bytes
@@ -41,7 +41,7 @@ def write_checkpoint(state: JudgeState, progress: Progress) -> list[Path]:
     state.outcomes.flush()
     state.compact_indexes()
     runs = [state.blocks.save_runs(), state.outcomes.index.save_runs()]
-    manifest = _Manifest(
+    manifest = _RuleManifest(
         progress=progress,
         heap=state.heap[: state.heap[h.TOP]].tobytes(),
         active_slots=state.get_active_slots().tobytes(),
@@ -63,7 +63,9 @@ def read_checkpoint(state: JudgeState, paths: Sequence[Path], only_address: int 
     contents = map_file(paths[-1])
     verify_contents(paths[-1], contents)
     try:
-        manifest = msgspec.msgpack.decode(zstandard.decompress(get_body(contents)), type=_Manifest)
+        manifest = msgspec.msgpack.decode(
+            zstandard.decompress(get_body(contents)), type=_RuleManifest
+        )
     except (zstandard.ZstdError, msgspec.DecodeError) as error:
         raise CorruptFileError(f"{paths[-1]} is not a manifest: {error}") from error
     paths_by_name = {path.name: path for path in paths}

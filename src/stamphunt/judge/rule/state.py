@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 
 from stamphunt.judge.block_index.extents import ExtentSet
-from stamphunt.judge.block_index.files import FileStore
+from stamphunt.judge.block_index.files import IndexDirectory
 from stamphunt.judge.block_index.outcomes import OutcomeIndex
 from stamphunt.judge.block_index.sorted_index import SortedIndex
 from stamphunt.judge.results import BlockStates, JudgeCounts
@@ -36,7 +36,7 @@ class JudgeState:
         self.heap[h.IS_LINEARIZABLE] = is_linearizable
         self.slots = _create_slots(0)
         self.dirty = np.empty(len(self.slots), np.int64)
-        self.files = FileStore(directory)
+        self.files = IndexDirectory(directory)
         self.blocks = SortedIndex(self.files, cache.ROW_WIDTH)
         self.outcomes = OutcomeIndex(self.files)
         self.prefill_begun = ExtentSet()

@@ -11,7 +11,7 @@ Item = TypeVar("Item")
 
 
 @dataclass(slots=True)
-class _Batch(Generic[Item]):
+class _PendingItems(Generic[Item]):
     items: list[Item] = field(default_factory=list)
     deadline: float = math.inf
     timer: asyncio.Handle | None = None
@@ -20,14 +20,14 @@ class _Batch(Generic[Item]):
 class Batcher(Generic[Key, Item]):
     """Calls `send_batch(key, items)` at the earliest deadline of the items of `key`."""
 
-    def __init__(self, send_batch: Callable[[Key, list[Item]], None]) -> None:
+    def __init__(self, send_batch: Callable[[Key, list[Item]], object]) -> None:
         self._send_batch = send_batch
         self._loop = asyncio.get_running_loop()
-        self._batches: dict[Key, _Batch[Item]] = {}
+        self._batches: dict[Key, _PendingItems[Item]] = {}
 
     def add_item(self, key: Key, item: Item, max_wait_seconds: float) -> None:
         if (batch := self._batches.get(key)) is None:
-            batch = self._batches[key] = _Batch()
+            batch = self._batches[key] = _PendingItems()
         batch.items.append(item)
         if (deadline := self._loop.time() + max_wait_seconds) < batch.deadline:
             if batch.timer is not None:
