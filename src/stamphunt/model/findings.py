@@ -22,6 +22,9 @@ class FindingKind(StrEnum):
     REPLICA_MISMATCH = "replica_mismatch"
     MISSING_REPLICA = "missing_replica"
     UNREADABLE_BLOCK = "unreadable_block"
+    LATE_HEAL = "late_heal"
+    WRONG_SIZE = "wrong_size"
+    MISSING_FILE = "missing_file"
 
 
 FindingSource = Literal["read", "audit", "read_back"]

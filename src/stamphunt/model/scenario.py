@@ -44,6 +44,10 @@ class ContractSettings(Section, frozen=True, kw_only=True):
     heal_window: Duration | None = None
     late_write_window: Duration | None = None
     replica_count: int | None = None
+    compare_replicas: bool | None = None
+    atomic_refusal: bool | None = None
+    min_durable_copies: int | None = None
+    repairs_corruption: bool | None = None
 
 
 class AuditSettings(Section, frozen=True, kw_only=True):
@@ -119,3 +123,7 @@ class Contract(Struct, frozen=True, kw_only=True):
     late_write_window: float | None = None  # None means heal_window; resolved in a RunSpec
     replica_count: int = 3
     confirms_fences: bool = False  # whether the adapter implements write fences
+    compare_replicas: bool = True  # False is a client-only qualification
+    atomic_refusal: bool = True  # a refused request leaves all of its blocks unchanged
+    min_durable_copies: int = 1  # the copies that an acknowledgement promises
+    repairs_corruption: bool = False  # the store masks and repairs one damaged copy
