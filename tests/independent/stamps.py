@@ -1,4 +1,4 @@
-"""A stamp decoder written from docs/audit.md. The payload is compared by checksum."""
+"""A stamp decoder written from docs/internals/audit.md. The payload is compared by checksum."""
 
 import struct
 import zlib

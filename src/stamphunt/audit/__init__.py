@@ -1,1 +1,1 @@
-"""The replica audit: scanners, hash trees, the generation fence and findings. See docs/audit.md."""
+"""The replica audit: compares stored bytes with the history. See docs/internals/audit.md."""

@@ -1,1 +1,1 @@
-"""The sharded, replicated log of records, and replicated files. See docs/journal.md."""
+"""The sharded, replicated log of records, and replicated files. See docs/internals/journal.md."""

@@ -1,4 +1,4 @@
-"""The judge: a deterministic function of one shard's log. docs/judge.md states its rule.
+"""The judge: a deterministic function of one shard's log. See docs/internals/judge.md.
 
 Its results do not depend on how the log is divided into chunks, on the cache size, on queries,
 or on checkpoints. After an OSError the judge is unusable: create or restore another one.

@@ -1,4 +1,4 @@
-"""The consistency rule for one block, as docs/judge.md states it.
+"""The consistency rule for one block, as docs/internals/judge.md states it.
 
 A read must not return version `v` if some other version `u` was saved before the read began, and
 `v.applied < u.begin or v.saved < u.last_begin`. Neither clause needs a scan:
