@@ -1,0 +1,110 @@
+"""The contents of `evidence.json`: everything that a verdict is decided from.
+
+A part that is None was not collected. The verdict never reads that as "nothing happened".
+"""
+
+from typing import Literal
+
+from msgspec import Struct, field
+
+from stamphunt.model.findings import FindingGroup
+from stamphunt.model.run import FORMAT_VERSION
+
+
+class OutcomeCounts(Struct, frozen=True, kw_only=True):
+    """Block operations by outcome."""
+
+    writes_acknowledged: int = 0
+    writes_failed: int = 0  # refused, answered with an error, or timed out
+    reads_served: int = 0
+    reads_failed: int = 0  # answered with an error, or timed out
+
+    @property
+    def write_count(self) -> int:
+        return self.writes_acknowledged + self.writes_failed
+
+    @property
+    def read_count(self) -> int:
+        return self.reads_served + self.reads_failed
+
+    def __add__(self, other: "OutcomeCounts") -> "OutcomeCounts":
+        return self._add_multiple(other, 1)
+
+    def __sub__(self, other: "OutcomeCounts") -> "OutcomeCounts":
+        return self._add_multiple(other, -1)
+
+    def _add_multiple(self, other: "OutcomeCounts", factor: int) -> "OutcomeCounts":
+        return OutcomeCounts(
+            **{
+                name: getattr(self, name) + factor * getattr(other, name)
+                for name in self.__struct_fields__
+            }
+        )
+
+
+class BoundCounts(Struct, frozen=True, kw_only=True):
+    """Operations by the width of their time bounds."""
+
+    narrow: int = 0
+    wide: int = 0
+
+
+class HistoryEvidence(Struct, kw_only=True):
+    """Present once the judges have judged every record that was journaled."""
+
+    gaps: list[str] = []  # which records are lost or damaged
+    outcomes: OutcomeCounts = field(default_factory=OutcomeCounts)
+    operations_without_outcome: int = 0  # lost with their machine
+    bounds: BoundCounts = field(default_factory=BoundCounts)
+
+
+class LoadEvidence(Struct, kw_only=True):
+    """Present once the load has ended."""
+
+    seconds: float  # less than the scenario's duration after `stamphunt finish`
+    outcomes_outside_faults: OutcomeCounts = field(default_factory=OutcomeCounts)
+    bounds_during_faults: BoundCounts = field(default_factory=BoundCounts)
+
+
+class DrainEvidence(Struct, kw_only=True):
+    """Client hosts that may hold results which were never journaled."""
+
+    undrained_hosts: dict[int, str] = {}  # surviving hosts by index, with the cause
+    lost_hosts: list[int] = []  # they did not come back
+
+
+class FaultEvidence(Struct, kw_only=True):
+    planned_count: int = 0  # faults that were due before their phase ended, skipped ones included
+    carried_out_count: int = 0  # of those, the ones that their machine confirmed
+    effective_count: int = 0  # server faults that were tested: confirmed, and under writes
+    expects_effect: bool = False  # whether the scenario has server faults
+    errors: list[str] = []  # one sentence per fault that could not be applied or undone
+    stall_seconds: float = 0.0  # the total time during which the environment was stalled
+
+
+class ProbeEvidence(Struct, kw_only=True):
+    """The closing probes: a new write and a read on each replica set and each client route."""
+
+    replica_set_count: int = 0
+    route_count: int = 0
+    failures: list[str] = []
+
+
+class AuditEvidence(Struct, kw_only=True):
+    """Present once the final audit has ended."""
+
+    pending_reasons: list[str] = []  # what it could not check
+
+
+class RunEvidence(Struct, kw_only=True):
+    format_version: int = FORMAT_VERSION
+    run_id: int
+    command: Literal["run", "verify"]  # `verify` has no load, drain, faults or probes
+    finding_groups: list[FindingGroup] = []
+    checker_failures: list[str] = []  # why stamphunt itself gave up
+    history: HistoryEvidence | None = None
+    load: LoadEvidence | None = None
+    drain: DrainEvidence | None = None
+    faults: FaultEvidence | None = None
+    probes: ProbeEvidence | None = None
+    audit: AuditEvidence | None = None
