@@ -19,6 +19,7 @@ class AgentReport(Struct):
     incarnation: str
     crashes: dict[str, Crash]  # by process name
     configuration_error: str  # the first that a process reported
+    unkillable_processes: list[str] = []  # alive after SIGKILL, as in a call on a hung mount
 
 
 class CpuUsage(Struct):

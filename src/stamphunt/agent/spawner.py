@@ -13,12 +13,17 @@ import os
 import select
 import signal
 import socket
+import time
 import traceback
 from collections import deque
 from collections.abc import Callable
 from typing import NoReturn
 
 from msgspec import Struct, msgpack
+
+# A process in uninterruptible sleep, as on a hung mount, outlives SIGKILL. A wait for killed
+# processes ends when none of them has exited for this long.
+EXIT_TIMEOUT_SECONDS = 10.0
 
 _MAX_MESSAGE_BYTES = 8192
 _PR_SET_PDEATHSIG = 1
@@ -135,8 +140,13 @@ class _ForkServer:
                 pass
         for pid in self._names:
             os.kill(pid, signal.SIGKILL)
-        for pid in self._names:
-            os.waitpid(pid, 0)
+        deadline = time.monotonic() + EXIT_TIMEOUT_SECONDS
+        while self._names and time.monotonic() < deadline:
+            if pid := os.waitpid(-1, os.WNOHANG)[0]:
+                del self._names[pid]
+                deadline = time.monotonic() + EXIT_TIMEOUT_SECONDS
+            else:
+                time.sleep(0.002)
         return 0
 
     def _serve_next(self) -> bool:

@@ -10,11 +10,21 @@ import psutil
 
 from stamphunt.agent.processes import Process
 from stamphunt.agent.protocol import CpuUsage, Crash
-from stamphunt.agent.spawner import Event, Exited, Failed, Ready, Signal, Spawner, Start, Started
+from stamphunt.agent.spawner import (
+    EXIT_TIMEOUT_SECONDS,
+    Event,
+    Exited,
+    Failed,
+    Ready,
+    Signal,
+    Spawner,
+    Start,
+    Started,
+)
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.store import ABSENT
 from stamphunt.model.content import WRITER_LIMIT
-from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.errors import ConfigurationError, RunAbortedError
 from stamphunt.model.output_files import (
     get_log_path,
 )
@@ -25,7 +35,7 @@ from stamphunt.transport.task_set import TaskSet
 logger = logging.getLogger(__name__)
 
 _MAX_RESTART_DELAY_SECONDS = 2.0
-_MAX_COORDINATOR_FAILURES = 3
+_MAX_COORDINATOR_FAILURES = 20  # and one more for each hour of the load
 _SPARE_WRITER_COUNT = 64
 
 
@@ -37,6 +47,7 @@ class _Child:
     is_retired: bool = False  # never started again
     is_spawned: bool = False  # from Start until Exited
     is_killed: bool = False
+    is_unkillable: bool = False
     is_ready: bool = False
     pid: int = 0
     writer: int = 0
@@ -90,19 +101,29 @@ class Supervisor:
         for child in children:
             await self._spawn_child(child)
         for child in children:
-            while child.should_run and not child.is_ready:
+            while child.should_run and not (child.is_ready or child.is_unkillable):
                 await child.changed.wait()
 
     async def kill(self, names: Iterable[str]) -> None:
+        """Wait for the exits. Those that do not come are in `list_unkillable_processes`."""
         children = [self._children[name] for name in names]
         for child in children:
             child.should_run = child.is_ready = False
             child.is_killed = child.is_spawned
             self._signal_child(child, signal.SIGKILL)
             _notify_waiters(child)
-        for child in children:
-            while child.is_killed:
-                await child.changed.wait()
+        try:
+            for child in children:
+                while child.is_killed:
+                    async with asyncio.timeout(EXIT_TIMEOUT_SECONDS):
+                        await child.changed.wait()
+        except TimeoutError:
+            for child in children:
+                child.is_unkillable = child.is_killed
+            logger.warning("still alive after SIGKILL: %s", self.list_unkillable_processes())
+
+    def list_unkillable_processes(self) -> list[str]:
+        return [name for name, child in self._children.items() if child.is_unkillable]
 
     def pause(self, names: Iterable[str]) -> None:
         for name in names:
@@ -177,7 +198,7 @@ class Supervisor:
     def _handle_event(self, event: Event) -> None:
         if event.name not in self._children:
             assert isinstance(event, Failed)
-            self._finish_run(RuntimeError(event.error))
+            self._finish_run(RunAbortedError(event.error))
             return
         child = self._children[event.name]
         match event:
@@ -189,7 +210,7 @@ class Supervisor:
                 child.failure = event
             case Exited():
                 was_killed = child.is_killed
-                child.is_spawned = child.is_ready = child.is_killed = False
+                child.is_spawned = child.is_ready = child.is_killed = child.is_unkillable = False
                 child.pid = 0
                 _add_cpu_seconds(self._exited_cpu, child, event.cpu_seconds)
                 self._restart_child(child, None if was_killed else event.exit_code)
@@ -209,10 +230,14 @@ class Supervisor:
             if is_coordinator or child.process.kind == "metadata":
                 self._finish_run(ConfigurationError(child.failure.error))
             self.configuration_error = self.configuration_error or child.failure.error
-        if is_coordinator and child.failure_count >= _MAX_COORDINATOR_FAILURES:
+        failure_limit = _MAX_COORDINATOR_FAILURES + self._context.spec.scenario.duration // 3600
+        if is_coordinator and child.failure_count >= failure_limit:
             log_path = get_log_path(self._context.machine_directory, child.process.node_name)
             self._finish_run(
-                RuntimeError(f"the coordinator failed: {child.last_error}; {log_path}")
+                RunAbortedError(
+                    f"the coordinator crashed {child.failure_count} times, last with "
+                    f"{child.last_error}; see {log_path}"
+                )
             )
         self._tasks.start_task(self._spawn_child(child, delay))
 

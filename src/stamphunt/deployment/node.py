@@ -11,12 +11,13 @@ from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 from stamphunt.agent import protocol
+from stamphunt.agent.agent import STOP_SIGNALS
 from stamphunt.agent.spawner import set_parent_death_signal
 from stamphunt.deployment.announcement import Announcement, Announcer
 from stamphunt.deployment.cluster_file import Cluster, load_cluster
 from stamphunt.deployment.entry_points import start_listening
 from stamphunt.deployment.machine import MachineRun
-from stamphunt.deployment.machine_agent import STOP_SIGNALS, run_agent
+from stamphunt.deployment.machine_agent import run_agent
 from stamphunt.deployment.warmup import load_all_kernels
 from stamphunt.faults.host_config import HostConfig, load_host_config
 from stamphunt.faults.validation import check_faults

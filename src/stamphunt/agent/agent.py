@@ -1,0 +1,107 @@
+"""The agent: supervises the processes and the faults of one machine, and leaves nothing behind."""
+
+import asyncio
+import secrets
+import signal
+from collections.abc import Awaitable, Callable
+from functools import cache
+from typing import Any
+
+from stamphunt.agent import protocol
+from stamphunt.agent.metadata_probe import MetadataProbe
+from stamphunt.agent.processes import Process
+from stamphunt.agent.spawner import Spawner
+from stamphunt.agent.supervisor import Supervisor
+from stamphunt.deployment.entry_points import start_listening
+from stamphunt.faults.executor import FaultExecutor
+from stamphunt.faults.host_config import HostConfig
+from stamphunt.model.run import METADATA_PROCESS
+from stamphunt.runtime.context import NodeContext
+from stamphunt.targets.registry import load_adapter
+
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+
+_INJECTION_CHUNK_BYTES = 16 << 20
+
+
+async def serve_machine(
+    context: NodeContext,
+    host_config: HostConfig,
+    processes: dict[str, Process],
+    spawners: list[Spawner],
+    watch_run: Callable[[], Awaitable[None]],
+    is_cluster: bool,
+) -> bool:
+    """Return True when the coordinator finishes, or False after `watch_run` or a stop signal."""
+    supervisor = Supervisor(context, processes, spawners)
+    has_services = bool(load_adapter(context.spec.scenario.target.adapter).services)
+    executor = FaultExecutor(context, host_config, supervisor, has_services)
+    probe = MetadataProbe(context.metadata)
+    _register_handlers(context, supervisor, probe, processes)
+
+    async def run_processes() -> None:
+        # Undoing a fault that a crash left may start clients, which need the metadata store.
+        await supervisor.start(processes.keys() & {METADATA_PROCESS})
+        await executor.start()
+        start_listening(context)
+        has_servers = any(item.is_service and item.role == "server" for item in processes.values())
+        monitoring = probe.run() if is_cluster and has_servers else asyncio.Event().wait()
+        await asyncio.gather(supervisor.start(processes), monitoring)
+
+    stop_requested = asyncio.Event()
+    for number in STOP_SIGNALS:
+        asyncio.get_running_loop().add_signal_handler(number, stop_requested.set)
+    awaitables = run_processes(), watch_run(), stop_requested.wait()
+    tasks: list[asyncio.Future[Any]] = [asyncio.ensure_future(item) for item in awaitables]
+    try:
+        done, _ = await asyncio.wait(
+            [supervisor.finished, *tasks], return_when=asyncio.FIRST_COMPLETED
+        )
+        for task in done:
+            task.result()
+        return supervisor.finished.done()
+    finally:
+        for task in tasks:
+            task.cancel()
+        # A process that hangs in the kernel on a faulted store dies only once the fault is undone.
+        await supervisor.retire(list(processes))
+        await executor.close()
+        context.network.close()
+
+
+def _register_handlers(
+    context: NodeContext,
+    supervisor: Supervisor,
+    probe: MetadataProbe,
+    processes: dict[str, Process],
+) -> None:
+    incarnation = secrets.token_hex(8)
+    adapter = load_adapter(context.spec.scenario.target.adapter)
+    read_injections = cache(lambda: adapter.read_injections(context.machine_directory))
+    load_names = [name for name, item in processes.items() if item.kind in ("client", "relay")]
+
+    def create_report(*_: object) -> protocol.AgentReport:
+        crashes = supervisor.get_crashes()
+        if outages := probe.get_outages():
+            crashes[METADATA_PROCESS] = outages
+        return protocol.AgentReport(
+            incarnation,
+            crashes,
+            supervisor.configuration_error,
+            supervisor.list_unkillable_processes(),
+        )
+
+    register = context.network.register
+    register(protocol.GET_REPORT, create_report)
+    register(protocol.GET_CPU_USAGE, lambda *_: supervisor.get_cpu_usage())
+    register(protocol.SELECT_DEAD_WRITERS, lambda ids, _: supervisor.select_dead_writers(ids))
+    register(protocol.STOP_CLIENTS, lambda *_: supervisor.retire(load_names))
+    register(
+        protocol.READ_INJECTIONS,
+        lambda offset, _: read_injections()[offset : offset + _INJECTION_CHUNK_BYTES],
+    )
+    context.metrics.add_counter(
+        "process_crashes",
+        "Unplanned exits of this machine's processes",
+        lambda: sum(crash.count for crash in supervisor.get_crashes().values()),
+    )
