@@ -17,7 +17,7 @@ def write_cluster(directory, **overrides):
     return path
 
 
-def test_nodes_are_dealt_to_machines_with_distinct_ports(tmp_path):
+def test_nodes_are_assigned_to_machines_with_distinct_ports(tmp_path):
     spec = plan_run(Scenario(), load_cluster(write_cluster(tmp_path)))
     assert spec.machine_indexes["server"] == [1, 2, 3] * 3
     assert [spec.endpoints[f"journal-{index}"].host for index in range(3)] == ["m0", "m1", "m2"]

@@ -1,5 +1,8 @@
 """`stamphunt launch`: starts `stamphunt node` on every machine through the cluster's launcher."""
 
+import contextlib
+import itertools
+import os
 import shlex
 import signal
 import subprocess
@@ -12,6 +15,7 @@ from stamphunt.deployment.cluster_file import Cluster, Machine, load_cluster
 from stamphunt.model.errors import ConfigurationError
 
 _RESTART_INTERVAL_SECONDS = 5.0
+_STARTUP_ROUND_COUNT = 12  # later, all nodes may exit together in a power failure
 _STOP_TIMEOUT_SECONDS = 60.0
 
 
@@ -43,12 +47,15 @@ def launch_nodes(cluster_file: Path) -> None:
     try:
         for name, command in commands.items():
             nodes[name] = _start_node(command)
-        while True:
+        for round_index in itertools.count():
             time.sleep(_RESTART_INTERVAL_SECONDS)
-            if all(node.poll() is not None for node in nodes.values()):
+            is_starting = round_index < _STARTUP_ROUND_COUNT
+            if is_starting and all(node.poll() is not None for node in nodes.values()):
                 raise ConfigurationError("every node has exited; their messages are above")
             for name, node in nodes.items():
-                if node.poll() is not None:
+                if node.poll() is None:
+                    _send_heartbeat(node)
+                else:
                     node.communicate()
                     print(f"{name} exited with code {node.returncode}; restarting", file=sys.stderr)
                     nodes[name] = _start_node(commands[name])
@@ -63,6 +70,14 @@ def _start_node(command: list[str]) -> subprocess.Popen[bytes]:
         return subprocess.Popen(command, stdin=subprocess.PIPE, start_new_session=True)
     except OSError as error:
         raise ConfigurationError(f"cannot run launcher {command[0]!r}: {error.strerror}") from error
+
+
+def _send_heartbeat(node: subprocess.Popen[bytes]) -> None:
+    """An idle TCP connection outlives a reboot of its peer. With data to send, it gets a reset."""
+    assert node.stdin is not None
+    os.set_blocking(node.stdin.fileno(), False)
+    with contextlib.suppress(BlockingIOError, BrokenPipeError):
+        os.write(node.stdin.fileno(), b"\n")
 
 
 def _stop_nodes(nodes: Collection[subprocess.Popen[bytes]]) -> None:
