@@ -1,3 +1,4 @@
+import socket
 import ssl
 from contextlib import closing
 from http.client import HTTPConnection, HTTPSConnection
@@ -43,3 +44,14 @@ def test_other_address_requires_a_client_certificate(tmp_path, monkeypatch):
     context = credentials.get_tls_context(server_side=False)
     connection = HTTPSConnection(host, METRICS_PORT, timeout=30, context=context)
     assert "stamphunt_example 3.0" in scrape_metrics(connection)
+
+
+def test_idle_connection_does_not_block_the_tls_port(tmp_path, monkeypatch):
+    monkeypatch.setattr(metrics_module, "is_loopback", lambda host: False)
+    create_credentials(tmp_path / "credentials", [])
+    credentials = Credentials(b"token", tmp_path / "credentials")
+    host = start_server(credentials)
+    context = credentials.get_tls_context(server_side=False)
+    with socket.create_connection((host, METRICS_PORT)):
+        connection = HTTPSConnection(host, METRICS_PORT, timeout=20, context=context)
+        assert "stamphunt_example 3.0" in scrape_metrics(connection)

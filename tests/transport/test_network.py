@@ -16,6 +16,7 @@ from stamphunt.transport.connection import HEADER, HELLO, MAX_FRAME_BYTES, REQUE
 from stamphunt.transport.credentials import Credentials
 from stamphunt.transport.method import ConnectError, Method, RemoteError, RpcError, RpcTimeoutError
 from stamphunt.transport.network import Network
+from tests.support.namespaces import enter_namespaces
 from tests.support.nodes import CREDENTIALS, create_spec, wait_until
 
 ECHO = Method("echo", Int64Array, Int64Array)
@@ -124,3 +125,36 @@ print(uvloop.run(count_new_threads()))
 """
     root = Path(__file__).parents[2]
     assert subprocess.check_output([sys.executable, "-c", script], cwd=root) == b"0\n"
+
+
+class ExampleError(RemoteError):
+    pass
+
+
+async def test_error_keeps_its_class():
+    def raise_error(reason, _):
+        raise ExampleError(reason)
+
+    with start_server() as server:
+        client = Network(server.endpoints, CREDENTIALS)
+        with pytest.raises(RemoteError) as caught:
+            await client.call("server-0", REJECT, "ExampleError", 30)
+        assert caught.type is RemoteError
+        server.register(REJECT, raise_error)
+        with pytest.raises(ExampleError, match="the reason"):
+            await client.call("server-0", REJECT, "the reason", 30)
+
+
+async def test_name_that_resolves_to_loopback_is_reachable_from_outside(request, tmp_path):
+    if not enter_namespaces(request):
+        return
+    (tmp_path / "hosts").write_text("127.0.0.1 localhost\n127.0.1.1 h1\n")
+    subprocess.run(["mount", "--bind", tmp_path / "hosts", "/etc/hosts"], check=True)
+    subprocess.run(["ip", "address", "add", "192.0.2.1/32", "dev", "lo"], check=True)
+    create_credentials(tmp_path / "credentials", [])
+    credentials = Credentials(b"token", tmp_path / "credentials")
+    server = Network({"server-0": Endpoint("h1", 7000)}, credentials)
+    server.register(ECHO, lambda array, _: array)
+    server.listen("server-0")
+    client = Network({"server-0": Endpoint("192.0.2.1", 7000)}, credentials)
+    await assert_server_answers(client, credentials)

@@ -1,8 +1,10 @@
 """Prometheus metrics of one process."""
 
+import contextlib
 import threading
 from collections.abc import Callable, Iterator
 from socketserver import ThreadingTCPServer
+from typing import Any
 
 from prometheus_client import CollectorRegistry, MetricsHandler, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
@@ -10,7 +12,9 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from stamphunt.model.run import Endpoint
 from stamphunt.transport.connection import REQUEST_COUNTS
 from stamphunt.transport.credentials import Credentials
-from stamphunt.transport.network import is_loopback
+from stamphunt.transport.network import is_loopback, resolve_listen_address
+
+_IDLE_TIMEOUT_SECONDS = 30.0
 
 _Family = type[CounterMetricFamily] | type[GaugeMetricFamily]
 
@@ -18,6 +22,11 @@ _Family = type[CounterMetricFamily] | type[GaugeMetricFamily]
 class _Server(ThreadingTCPServer):
     allow_reuse_address = True
     daemon_threads = True
+
+    def finish_request(self, request: Any, client_address: Any) -> None:
+        request.settimeout(_IDLE_TIMEOUT_SECONDS)
+        with contextlib.suppress(OSError):
+            super().finish_request(request, client_address)
 
 
 class Metrics:
@@ -46,8 +55,12 @@ class Metrics:
         ProcessCollector(registry=registry)
         registry.register(self)
         # Not `start_http_server`: it wakes twice a second, and looks up the host's name in DNS.
-        server = _Server((endpoint.host, endpoint.port + 1), MetricsHandler.factory(registry))
+        address = resolve_listen_address(endpoint.host), endpoint.port + 1
+        server = _Server(address, MetricsHandler.factory(registry))
         if not is_loopback(endpoint.host):
             context = credentials.get_tls_context(server_side=True)
-            server.socket = context.wrap_socket(server.socket, server_side=True)
+            # The handshake runs on the connection's thread, where a silent peer blocks nobody.
+            server.socket = context.wrap_socket(
+                server.socket, server_side=True, do_handshake_on_connect=False
+            )
         threading.Thread(target=server.serve_forever, args=(None,), daemon=True).start()

@@ -30,6 +30,12 @@ def is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
+def resolve_listen_address(host: str) -> str:
+    """Debian maps a machine's own name to 127.0.1.1, where no other machine could reach it."""
+    address = socket.gethostbyname(host)
+    return "0.0.0.0" if is_loopback(address) and not is_loopback(host) else address
+
+
 async def _connect_socket(tcp: socket.socket, endpoint: Endpoint) -> None:
     """Like `loop.sock_connect`, which in uvloop starts four resolver threads for any address."""
     loop = asyncio.get_running_loop()
@@ -89,7 +95,8 @@ class Network:
         """Start accepting connections on the endpoint of process `name`."""
         endpoint = self.endpoints[name]
         context = self._get_tls_context(endpoint, server_side=True)
-        listener = socket.create_server((endpoint.host, endpoint.port), backlog=4096)
+        address = resolve_listen_address(endpoint.host), endpoint.port
+        listener = socket.create_server(address, backlog=4096)
         listener.setblocking(False)
         self._tasks.start_task(self._accept_connections(listener, context))
 
