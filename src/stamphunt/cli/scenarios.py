@@ -67,6 +67,7 @@ def show_scenario(arguments: Namespace) -> int:
 
 def check_scenario(arguments: Namespace) -> int:
     from stamphunt.cli.estimates import compute_estimates, describe_estimates
+    from stamphunt.deployment.plan import check_contract
 
     scenario = resolve_scenario(arguments.scenario)
     server_count, contract, warnings = _query_store(scenario)
@@ -74,6 +75,7 @@ def check_scenario(arguments: Namespace) -> int:
         warnings.append("the scenario lists no faults")
     with prefix_errors(arguments.scenario):
         validate_scenario(scenario, server_count)
+        check_contract(contract, server_count or 0)
     estimates = compute_estimates(scenario, server_count or contract.replica_count, contract)
     if arguments.json:
         resolved = describe_scenario(scenario)

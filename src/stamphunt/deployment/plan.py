@@ -17,6 +17,7 @@ from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.roles import ROLES, Role
 from stamphunt.model.run import METADATA_PROCESS, Endpoint, RunSpec
 from stamphunt.model.scenario import Contract, Scenario
+from stamphunt.model.toml_file import InvalidValueError
 from stamphunt.targets.registry import load_adapter
 
 _PORTS_PER_PROCESS = 2
@@ -48,6 +49,22 @@ def resolve_contract(scenario: Scenario) -> Contract:
     return contract
 
 
+def check_contract(contract: Contract, server_count: int) -> None:
+    """`server_count` is 0 for a store whose replicas cannot be read."""
+    if 0 < server_count < contract.replica_count:
+        raise InvalidValueError(
+            "contract.replica_count",
+            contract.replica_count,
+            f"the store has {server_count} servers",
+        )
+    if not 1 <= contract.min_durable_copies <= contract.replica_count:
+        raise InvalidValueError(
+            "contract.min_durable_copies",
+            contract.min_durable_copies,
+            f"expected 1 to contract.replica_count = {contract.replica_count}",
+        )
+
+
 def plan_run(scenario: Scenario, cluster: Cluster | None) -> RunSpec:
     spec = RunSpec(
         scenario=scenario,
@@ -57,6 +74,7 @@ def plan_run(scenario: Scenario, cluster: Cluster | None) -> RunSpec:
         endpoints={},
     )
     _check_server_indexes(spec)
+    check_contract(spec.contract, len(spec.server_names))
     if cluster is not None:
         return _assign_machines(_allow_unnoticed_outage(spec), cluster)
     return assign_local_endpoints(
