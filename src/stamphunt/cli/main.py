@@ -11,12 +11,20 @@ from collections.abc import Sequence
 from typing import NoReturn
 
 from stamphunt.cli.arguments import create_parser
+from stamphunt.cli.kernel_cache import provide_kernel_cache
 from stamphunt.cli.output import configure_streams, print_message
-from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.errors import ConfigurationError, RunAbortedError
 
 EXIT_USAGE_ERROR = 2
 EXIT_INTERNAL_ERROR = 4
 EXIT_INTERRUPTED = 130
+
+_FILE_ERRORS = {
+    errno.ENOSPC: ("write", EXIT_INTERNAL_ERROR),
+    errno.EDQUOT: ("write", EXIT_INTERNAL_ERROR),
+    errno.EROFS: ("write", EXIT_USAGE_ERROR),
+    errno.EACCES: ("access", EXIT_USAGE_ERROR),
+}
 
 # These load kernels and process files. Unlike a run, they start no node that inherits settings.
 _BATCH_MODULES = ("decode", "explain", "history")
@@ -48,18 +56,23 @@ def run_command_line(argv: Sequence[str]) -> int:
         module, _, function = arguments.handler.partition(":")
         if module in _BATCH_MODULES:
             _configure_batch_memory()
-        handler = getattr(importlib.import_module(f"stamphunt.cli.{module}"), function)
-        exit_code: int = handler(arguments)
+        with provide_kernel_cache():
+            handler = getattr(importlib.import_module(f"stamphunt.cli.{module}"), function)
+            exit_code: int = handler(arguments)
     except ConfigurationError as error:
         print_message(f"error: {error}")
         return EXIT_USAGE_ERROR
+    except RunAbortedError as error:
+        print_message(f"error: {error}")
+        return EXIT_INTERNAL_ERROR
     except KeyboardInterrupt:
         print_message("interrupted")
         return EXIT_INTERRUPTED
     except BaseException as error:  # including SystemExit from a library or an adapter
-        if isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT):
-            print_message(f"error: cannot write {error.filename or 'a file'}: {error.strerror}")
-            return EXIT_INTERNAL_ERROR
+        if isinstance(error, OSError) and error.errno in _FILE_ERRORS:
+            verb, exit_code = _FILE_ERRORS[error.errno]
+            print_message(f"error: cannot {verb} {error.filename or 'a file'}: {error.strerror}")
+            return exit_code
         print_message(f"{traceback.format_exc()}internal error: stamphunt failed, with no verdict")
         return EXIT_INTERNAL_ERROR
     return exit_code

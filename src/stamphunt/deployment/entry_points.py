@@ -44,6 +44,7 @@ _MAX_ERROR_CHARACTERS = 1800
 
 
 def configure_logging(log_path: Path, process_name: str) -> None:
+    logging.raiseExceptions = False  # a full disk would print a traceback for each record
     logging.basicConfig(
         filename=log_path,
         level=logging.INFO,

@@ -2,6 +2,7 @@
 
 import importlib
 import multiprocessing
+import os
 import sys
 from functools import cache
 
@@ -14,7 +15,8 @@ _MODULES = [f"stamphunt.{package}.warmup" for package in ("judge", "workload", "
 def load_all_kernels() -> None:
     kernels.load_kernels()
     if kernels.fill_range.stats.cache_misses:
-        print("Compiling kernels for this processor; later runs reuse them.", file=sys.stderr)
+        directory = os.environ.get("NUMBA_CACHE_DIR") or "Numba's cache"
+        print(f"Compiling kernels for this processor into {directory}.", file=sys.stderr)
         with multiprocessing.get_context("fork").Pool(len(_MODULES)) as pool:
             pool.map(_load_module_kernels, _MODULES)
     for name in _MODULES:
