@@ -18,6 +18,7 @@ from stamphunt.model.scenario import Scenario
 from stamphunt.model.units import format_size
 from stamphunt.runtime.disk import sync_directory
 from stamphunt.targets.directory import DirectoryReplicaReader
+from stamphunt.targets.mount_point import NotMountedError
 from stamphunt.targets.posix_client import PosixClient, SyncMode
 from stamphunt.targets.protocol import Session, Target, allocate_buffer
 from stamphunt.targets.registry import get_options
@@ -148,7 +149,7 @@ class MountedTarget(Target):
         try:
             with contextlib.closing(self._create_client(client_index)) as client:
                 count = client.read_into(path, layout.file_size - layout.block_size, buffer)
-        except FileNotFoundError:
+        except (FileNotFoundError, NotMountedError):
             count = 0
         except OSError as error:
             raise ConfigurationError(

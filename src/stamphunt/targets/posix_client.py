@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal
 
+from stamphunt.targets.mount_point import MountPoint
 from stamphunt.targets.threaded import WriteRefusedError
 
 SyncMode = Literal["fdatasync", "fsync", "none"]
@@ -23,7 +24,7 @@ class PosixClient:
     """
 
     def __init__(self, mount: Path, sync: SyncMode, direct_io: bool) -> None:
-        self._mount = mount
+        self._mount = MountPoint(mount)
         self._sync = sync
         self._flags = os.O_RDWR | (os.O_DIRECT if direct_io else 0)
         self._idle: dict[str, list[int]] = {}  # by path, least recently used first
@@ -47,6 +48,10 @@ class PosixClient:
         with self._borrow_descriptor(path) as descriptor:
             return os.preadv(descriptor, [buffer], offset)
 
+    def get_size(self, path: str) -> int:
+        """Look the name up: an open descriptor would still work after the file was lost."""
+        return self._mount.get_size(path)
+
     def close(self) -> None:
         for path in list(self._idle):
             self._close_idle(path)
@@ -55,7 +60,7 @@ class PosixClient:
     def _borrow_descriptor(self, path: str) -> Iterator[int]:
         descriptor = self._take_idle(path)
         if descriptor is None:
-            descriptor = os.open(self._mount / path, self._flags)
+            descriptor = self._mount.open_file(path, self._flags)
         try:
             yield descriptor
         except Exception:

@@ -3,7 +3,7 @@
 import mmap
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum
 from pathlib import Path
 from typing import Any, ClassVar, Protocol, runtime_checkable
@@ -11,6 +11,7 @@ from typing import Any, ClassVar, Protocol, runtime_checkable
 import numpy as np
 
 from stamphunt.model.arrays import BoolArray, ByteArray, Int64Array
+from stamphunt.model.file_observation import FileObservation
 from stamphunt.model.placement import Placement
 from stamphunt.model.roles import Role
 from stamphunt.model.scenario import Contract, Scenario
@@ -23,6 +24,15 @@ class BlockStatus(IntEnum):
     UNKNOWN = 0  # any error: a write may have landed, or may land later; a read has no data
     OK = 1  # a write is durable; a read's data is in the buffer
     REFUSED = 2  # a write was refused for a full disk
+
+
+@dataclass(slots=True)
+class RequestTimes:
+    """The caller's own times enclose these, so a session may leave any entry unchanged."""
+
+    read_clock: Callable[[], int]  # nanoseconds; may be called from any thread
+    started_at: Int64Array  # per request: read before the first call to the store
+    ended_at: Int64Array  # per request: read after the last call has returned
 
 
 @dataclass(slots=True)
@@ -40,6 +50,10 @@ class IoBatch:
     buffer: ByteArray  # page-aligned
     statuses: ByteArray  # per block: BlockStatus, initially UNKNOWN; set by the session
     served_by: Int64Array  # per request: a server index, initially -1; set if the store tells
+    # By request index; set by the session. The blocks that were not transferred stay UNKNOWN.
+    file_observations: dict[int, FileObservation] = field(default_factory=dict)
+    checks_file_sizes: bool = False  # asks the session to check the size of each file that it reads
+    times: RequestTimes | None = None  # asks the session for the exact times of its calls
 
 
 def allocate_buffer(size: int) -> ByteArray:

@@ -9,21 +9,25 @@ import logging
 import queue
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
-from typing import Protocol, TypeVar
+from typing import NamedTuple, Protocol, TypeVar
 
 import numpy as np
 
 from stamphunt.model.arrays import Int64Array
+from stamphunt.model.file_observation import FileObservation, FileObservationKind
 from stamphunt.model.layout import Layout, split_address
-from stamphunt.targets.protocol import BlockStatus, IoBatch
+from stamphunt.targets.file_checks import check_file_size, is_missing_file_error
+from stamphunt.targets.protocol import BlockStatus, IoBatch, RequestTimes
 
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
 _LOG_INTERVAL_SECONDS = 1.0
+_READS_PER_SIZE_CHECK = 32
+_MAX_SIZE_CHECK_INTERVAL_SECONDS = 1.0
 
 
 class WriteRefusedError(Exception):
@@ -33,7 +37,9 @@ class WriteRefusedError(Exception):
 class BlockingClient(Protocol):
     """Called from several threads at once. `path` is relative to the store's root.
 
-    Any exception but WriteRefusedError makes the outcome unknown.
+    Any exception but WriteRefusedError makes the outcome unknown. A FileNotFoundError that names
+    `path` also reports the file as missing. An optional method `get_size(path) -> int` returns the
+    size that the store states for a file.
     """
 
     def write(self, path: str, offset: int, data: memoryview) -> int:
@@ -61,7 +67,11 @@ async def run_in_thread(function: Callable[[], T]) -> T:
     return await asyncio.wrap_future(future)
 
 
-_Request = tuple[IoBatch, int, Callable[[Int64Array], None]]
+class _QueuedRequest(NamedTuple):
+    batch: IoBatch
+    request_index: int
+    checks_file_size: bool
+    on_complete: Callable[[Int64Array], None]
 
 
 class ThreadedSession:
@@ -74,18 +84,21 @@ class ThreadedSession:
         self._client = client
         self._layout = layout
         self._loop = asyncio.get_running_loop()
-        self._requests: queue.SimpleQueue[_Request | None] = queue.SimpleQueue()
+        self._requests: queue.SimpleQueue[_QueuedRequest | None] = queue.SimpleQueue()
         self._threads: list[threading.Thread] = []
         self._outstanding_count = 0
         self._next_log_time = 0.0
+        self._unchecked_read_count = 0
+        self._next_size_check_time = 0.0
 
     def submit(self, batch: IoBatch, on_complete: Callable[[Int64Array], None]) -> None:
         self._outstanding_count += len(batch.addresses)
         while len(self._threads) < self._outstanding_count:
             self._threads.append(threading.Thread(target=self._serve_requests, daemon=True))
             self._threads[-1].start()
+        size_checks = self._select_size_checks(batch)
         for index in range(len(batch.addresses)):
-            self._requests.put((batch, index, on_complete))
+            self._requests.put(_QueuedRequest(batch, index, index in size_checks, on_complete))
 
     async def fence_write(self, address: int, block_count: int, sequence: int) -> bool:
         return False
@@ -100,42 +113,91 @@ class ThreadedSession:
             self._requests.put(None)
         threading.Thread(target=close_client, daemon=True).start()
 
+    def _select_size_checks(self, batch: IoBatch) -> set[int]:
+        """Return the indexes of the reads after which the size of their file is checked."""
+        reads: list[int] = np.flatnonzero(~batch.is_write).tolist()
+        if batch.checks_file_sizes:
+            file_indexes, _ = split_address(batch.addresses[reads])
+            return set(dict(zip(file_indexes.tolist(), reads, strict=True)).values())
+        self._unchecked_read_count += len(reads)
+        now = time.monotonic()
+        if not reads or (
+            self._unchecked_read_count < _READS_PER_SIZE_CHECK and now < self._next_size_check_time
+        ):
+            return set()
+        self._unchecked_read_count = 0
+        self._next_size_check_time = now + _MAX_SIZE_CHECK_INTERVAL_SECONDS
+        return {reads[-1]}
+
     def _serve_requests(self) -> None:
         while request := self._requests.get():
-            batch, index, on_complete = request
-            self._transfer_blocks(batch, index)
+            self._execute_request(request)
             with contextlib.suppress(RuntimeError):  # the event loop is closed
-                self._loop.call_soon_threadsafe(self._complete_request, index, on_complete)
+                self._loop.call_soon_threadsafe(self._complete_request, request)
 
-    def _complete_request(self, index: int, on_complete: Callable[[Int64Array], None]) -> None:
+    def _complete_request(self, request: _QueuedRequest) -> None:
         self._outstanding_count -= 1
-        on_complete(np.array([index], np.int64))
+        request.on_complete(np.array([request.request_index], np.int64))
 
-    def _transfer_blocks(self, batch: IoBatch, index: int) -> None:
-        block_size = self._layout.block_size
-        first, end = batch.offsets[index : index + 2].tolist()
+    def _execute_request(self, request: _QueuedRequest) -> None:
+        batch, index = request.batch, request.request_index
         file_index, block = split_address(int(batch.addresses[index]))
-        path, offset = self._layout.get_path(file_index), block * block_size
-        data = batch.buffer[first * block_size : end * block_size].data
-        statuses = batch.statuses[first:end]
-        transfer = self._client.write if batch.is_write[index] else self._client.read_into
-        done = touched = 0  # bytes
-        repeated_offset = -1
+        path, offset = self._layout.get_path(file_index), block * self._layout.block_size
+        observation = None
         try:
-            while done < len(data) and (count := transfer(path, offset + done, data[done:])) > 0:
-                done += count
-                touched = max(touched, done)
-                # Another client's write could land between two calls that share a block, and tear
-                # it. So a partial block is transferred again from its start, once.
-                if done % block_size and (start := done - done % block_size) > repeated_offset:
-                    done = repeated_offset = start
-        except WriteRefusedError:
-            statuses[-(-touched // block_size) :] = (
-                BlockStatus.REFUSED
-            )  # a partial block is unknown
+            with _record_times(batch.times, index):
+                observation = self._transfer_blocks(batch, index, path, offset)
+            if request.checks_file_size and observation is None:
+                observation = check_file_size(self._client, self._layout, path)
         except Exception as error:
+            if is_missing_file_error(error, path):
+                observation = FileObservation(FileObservationKind.MISSING_FILE)
             if time.monotonic() >= self._next_log_time:
                 self._next_log_time = time.monotonic() + _LOG_INTERVAL_SECONDS
                 operation = "write" if batch.is_write[index] else "read"
-                logger.warning("%s of %s at offset %d: %r", operation, path, offset + done, error)
-        statuses[: done // block_size] = BlockStatus.OK
+                logger.warning("%s of %s at offset %d: %r", operation, path, offset, error)
+        if observation is not None:
+            batch.file_observations[index] = observation
+
+    def _transfer_blocks(
+        self, batch: IoBatch, index: int, path: str, offset: int
+    ) -> FileObservation | None:
+        """Set the statuses of request `index`, also if the client raises an exception."""
+        block_size = self._layout.block_size
+        first, end = batch.offsets[index : index + 2].tolist()
+        data = batch.buffer[first * block_size : end * block_size].data
+        statuses = batch.statuses[first:end]
+        transfer = self._client.write if batch.is_write[index] else self._client.read_into
+        position = max_position = byte_count = 0  # bytes
+        repeated_position = -1
+        try:
+            while position < len(data):
+                if (byte_count := transfer(path, offset + position, data[position:])) <= 0:
+                    break
+                position += byte_count
+                max_position = max(max_position, position)
+                # Another client's write could land between two calls that share a block, and tear
+                # it. So a partial block is transferred again from its start, once.
+                block_start = position - position % block_size
+                if repeated_position < block_start < position:
+                    position = repeated_position = block_start
+        except WriteRefusedError:
+            # A partly written block stays UNKNOWN.
+            statuses[-(-max_position // block_size) :] = BlockStatus.REFUSED
+            return None
+        finally:
+            statuses[: position // block_size] = BlockStatus.OK
+        if byte_count == 0 and not batch.is_write[index]:
+            return FileObservation(FileObservationKind.END_OF_FILE, offset + position)
+        return None
+
+
+@contextlib.contextmanager
+def _record_times(times: RequestTimes | None, index: int) -> Iterator[None]:
+    if times is not None:
+        times.started_at[index] = times.read_clock()
+    try:
+        yield
+    finally:
+        if times is not None:
+            times.ended_at[index] = times.read_clock()
