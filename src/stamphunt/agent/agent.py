@@ -12,11 +12,10 @@ from stamphunt.agent.metadata_probe import MetadataProbe
 from stamphunt.agent.processes import Process
 from stamphunt.agent.spawner import Spawner
 from stamphunt.agent.supervisor import Supervisor
-from stamphunt.deployment.entry_points import start_listening
 from stamphunt.faults.executor import FaultExecutor
 from stamphunt.faults.host_config import HostConfig
 from stamphunt.model.run import METADATA_PROCESS
-from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.context import NodeContext, start_listening
 from stamphunt.targets.registry import load_adapter
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)

@@ -29,7 +29,7 @@ from stamphunt.model.output_files import (
     get_node_directory,
 )
 from stamphunt.model.process_names import ProcessKind
-from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.context import NodeContext, start_listening
 from stamphunt.runtime.disk import Disk
 from stamphunt.targets.control import serve_replica_probe, serve_target_control
 from stamphunt.targets.registry import load_adapter
@@ -51,18 +51,6 @@ def configure_logging(log_path: Path, process_name: str) -> None:
         format=f"%(asctime)s {process_name} %(levelname)s %(name)s: %(message)s",
         force=True,
     )
-
-
-def start_listening(context: NodeContext) -> None:
-    endpoint = context.spec.endpoints[context.name]
-    try:
-        context.network.listen(context.name)
-        context.metrics.start_server(endpoint, context.network.credentials)
-    except OSError as error:
-        raise ConfigurationError(
-            f"{context.name} cannot listen on {endpoint.host}, "
-            f"ports {endpoint.port} and {endpoint.port + 1}: {error.strerror}"
-        ) from error
 
 
 def run_process(

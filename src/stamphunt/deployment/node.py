@@ -15,7 +15,6 @@ from stamphunt.agent.agent import STOP_SIGNALS
 from stamphunt.agent.spawner import set_parent_death_signal
 from stamphunt.deployment.announcement import Announcement, Announcer
 from stamphunt.deployment.cluster_file import Cluster, load_cluster
-from stamphunt.deployment.entry_points import start_listening
 from stamphunt.deployment.machine import MachineRun
 from stamphunt.deployment.machine_agent import run_agent
 from stamphunt.deployment.warmup import load_all_kernels
@@ -25,6 +24,7 @@ from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.roles import ROLES
 from stamphunt.model.run import RunSpec
+from stamphunt.runtime.context import start_listening
 from stamphunt.runtime.disk import Disk
 from stamphunt.runtime.run_directory import lock_run_directory
 from stamphunt.targets.registry import load_adapter

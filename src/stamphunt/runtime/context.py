@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from stamphunt.metadata.store import MetadataStore
+from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.run import RunSpec
 from stamphunt.runtime.disk import Disk
 from stamphunt.runtime.metrics import Metrics
@@ -27,3 +28,15 @@ class NodeContext:
     disk: Disk  # the node's data directory, shared by its processes and subject to faults
     machine_directory: Path  # the machine's directory that faults never touch
     metrics: Metrics = field(default_factory=Metrics)
+
+
+def start_listening(context: NodeContext) -> None:
+    endpoint = context.spec.endpoints[context.name]
+    try:
+        context.network.listen(context.name)
+        context.metrics.start_server(endpoint, context.network.credentials)
+    except OSError as error:
+        raise ConfigurationError(
+            f"{context.name} cannot listen on {endpoint.host}, "
+            f"ports {endpoint.port} and {endpoint.port + 1}: {error.strerror}"
+        ) from error
