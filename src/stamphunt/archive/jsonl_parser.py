@@ -31,7 +31,7 @@ def pack_word(word: str) -> int:
 
 
 TYPE_NAMES = ("invoke", "ok", "fail", "info", "fence")
-DEFECT_NAMES = {defect.name.lower(): defect for defect in Defect if defect not in (Defect.MISSING,)}
+DEFECT_NAMES = {defect.name.lower(): defect for defect in Defect if defect <= Defect.UNREADABLE}
 INVOKE, OK, FAIL, INFO, FENCE = map(pack_word, TYPE_NAMES)
 READ, WRITE = map(pack_word, ("read", "write"))
 _KEYS = tuple(map(pack_word, ("type", "f", "process", "file", "block", "value", "defect")))

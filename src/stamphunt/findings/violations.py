@@ -4,8 +4,14 @@ from collections.abc import Sequence
 
 from stamphunt.judge.operation_index.operations import decode_stamp
 from stamphunt.judge.results import Violation
-from stamphunt.model.content import PREFILL_STAMP, ZEROS, split_stamp
-from stamphunt.model.findings import Finding, FindingKind, Operation
+from stamphunt.model.content import (
+    FILE_NOT_FOUND,
+    PREFILL_STAMP,
+    ZEROS,
+    decode_file_size,
+    split_stamp,
+)
+from stamphunt.model.findings import FILE_KINDS, Finding, FindingKind, Operation
 from stamphunt.model.layout import Layout, split_address
 from stamphunt.stamp.blocks import describe_sectors, find_first_wrong_byte, generate_block
 
@@ -23,6 +29,17 @@ def describe_stamp(stamp: int) -> str:
     if stamp in (ZEROS, PREFILL_STAMP):
         return "zeros" if stamp == ZEROS else "the prefill"
     return "write {}:{}".format(*split_stamp(stamp))
+
+
+def summarize_file_defect(layout: Layout, address: int, content: int) -> str:
+    """Return one sentence for a client's observation of `content`, which has `Defect.FILE`."""
+    if content == FILE_NOT_FOUND:
+        return "The store told a client that the file does not exist, although it was created."
+    requirement = f"but the file was created with {layout.file_size:,} bytes and never resized"
+    if (size := decode_file_size(content)) is not None:
+        return f"A client saw a size of {size:,} bytes, {requirement}."
+    end = (split_address(address)[1] + 1) * layout.block_size
+    return f"A read reached the end of the file before byte {end:,}, {requirement}."
 
 
 def summarize_violation(violation: Violation, found: str, witness: str | None) -> str:
@@ -57,6 +74,9 @@ def build_finding(
     if len(found_bytes) == layout.block_size:
         expected = violation.expected[:_MAX_COMPARED_STAMPS]
         first_wrong_byte = find_first_wrong_byte(layout, address, found_bytes, expected)
+    summary = summarize_violation(violation, describe_stamp(content), witness)
+    if violation.kind in FILE_KINDS:
+        summary = summarize_file_defect(layout, address, content)
     return Finding(
         kind=violation.kind,
         file=layout.get_path(file_index),
@@ -65,8 +85,9 @@ def build_finding(
         found_bytes=found_bytes,
         found_stamps=describe_sectors(found_bytes, layout, address),
         replicas=[],
-        summary=summarize_violation(violation, describe_stamp(content), witness),
+        summary=summary,
         source="read",
+        found_size=decode_file_size(content),
         first_wrong_byte=first_wrong_byte,
         operations=_add_violating_read(violation, operations),
         position=violation.position,

@@ -18,6 +18,7 @@ DEFECT_KINDS = {
     Defect.FOREIGN: FindingKind.FOREIGN_BLOCK,
     Defect.UNREADABLE: FindingKind.UNREADABLE_BLOCK,
     Defect.MISSING: FindingKind.MISSING_REPLICA,
+    Defect.FILE: FindingKind.WRONG_SIZE,
 }
 
 

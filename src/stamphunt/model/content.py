@@ -3,6 +3,9 @@
 * 0 is zeros, which equals a hole.
 * A positive value is a stamp: `writer << 40 | sequence`.
 * A negative value is anything else: `-(digest << 3 | defect)`. Equal bytes have equal IDs.
+
+The digest of `Defect.FILE` says what a client saw: 0 for no file, 1 for an end of file at an
+unknown offset, and otherwise the file's size plus 2.
 """
 
 from enum import IntEnum
@@ -27,10 +30,17 @@ class Defect(IntEnum):
     FOREIGN = 4  # a sector is valid for another run
     UNREADABLE = 5  # the read failed
     MISSING = 6  # the replica file is absent or ends before the block
+    FILE = 7  # a client found the file absent, or of a wrong size
 
+
+_DEFECT_BITS = 3
+_FIRST_SIZE_DIGEST = 2
+_MAX_DIGEST = (1 << 63 - _DEFECT_BITS) - 1
 
 UNREADABLE = -int(Defect.UNREADABLE)
 MISSING = -int(Defect.MISSING)
+FILE_NOT_FOUND = -int(Defect.FILE)  # the store told a client that the file does not exist
+END_OF_FILE = -(1 << _DEFECT_BITS | Defect.FILE)  # a client's read ended before the block's end
 
 
 def make_stamp(writer: int, sequence: int) -> int:
@@ -45,3 +55,20 @@ def split_stamp(stamp: int) -> tuple[int, int]:
 def get_defect(content: int) -> Defect:
     """Return the defect of a negative content ID."""
     return Defect(-content & 7)
+
+
+def has_bytes(content: int) -> bool:
+    """Return whether `content` names a block of bytes, rather than the reason for their absence."""
+    return content >= 0 or get_defect(content) < Defect.UNREADABLE
+
+
+def encode_file_size(size: int) -> int:
+    """Return the content ID of a file that a client found to have the wrong `size`, in bytes."""
+    return -(min(size + _FIRST_SIZE_DIGEST, _MAX_DIGEST) << _DEFECT_BITS | Defect.FILE)
+
+
+def decode_file_size(content: int) -> int | None:
+    """Return the argument of `encode_file_size`, or None for any other content ID."""
+    if content >= END_OF_FILE or get_defect(content) != Defect.FILE:
+        return None
+    return (-content >> _DEFECT_BITS) - _FIRST_SIZE_DIGEST

@@ -6,6 +6,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from stamphunt.model.content import FILE_NOT_FOUND, Defect, get_defect
 from stamphunt.model.timeline import FaultEvent
 
 
@@ -32,8 +33,27 @@ FindingSource = Literal["read", "audit", "read_back"]
 # Valid content that is illegal has one of the first kinds, unless its write explains it better.
 STALE_KINDS = (FindingKind.LOST_WRITE, FindingKind.STALE_READ, FindingKind.REPLICA_MISMATCH)
 WRITE_KINDS = (FindingKind.REFUSED_WRITE_APPLIED, FindingKind.LATE_WRITE)
+# These concern a whole file. The block of such a finding is where it was noticed.
+FILE_KINDS = (FindingKind.WRONG_SIZE, FindingKind.MISSING_FILE)
 
 WRONG_REPLICA_STATES = ("wrong", "missing", "unreadable")
+
+DEFECT_KINDS = {
+    Defect.TORN: FindingKind.TORN_BLOCK,
+    Defect.CORRUPT: FindingKind.CORRUPT_BLOCK,
+    Defect.MISDIRECTED: FindingKind.MISDIRECTED_BLOCK,
+    Defect.FOREIGN: FindingKind.FOREIGN_BLOCK,
+    Defect.UNREADABLE: FindingKind.UNREADABLE_BLOCK,
+    Defect.MISSING: FindingKind.MISSING_REPLICA,
+    Defect.FILE: FindingKind.WRONG_SIZE,
+}
+
+
+def classify_content(content: int) -> FindingKind:
+    """Return the kind of a negative content ID."""
+    if content == FILE_NOT_FOUND:
+        return FindingKind.MISSING_FILE
+    return DEFECT_KINDS[get_defect(content)]
 
 
 class Stamp(Struct, frozen=True):
@@ -80,6 +100,18 @@ class Operation(Struct, kw_only=True):
     ]
     fence: int | None = None
     returned: Stamp | None = None  # None for a read that returned invalid bytes
+    # The blocks of the whole request. None in the findings of version 0.1.
+    first_block: int | None = None
+    block_count: int | None = None
+
+
+class ClientRequest(Struct, kw_only=True):
+    """The client's request that observed a finding."""
+
+    host: str
+    mount: str | None = None  # or another route to the store, as the adapter names it
+    offset: int | None = None  # in bytes; None if the request has no range, such as a stat
+    length: int | None = None
 
 
 class Finding(Struct, kw_only=True):
@@ -94,6 +126,9 @@ class Finding(Struct, kw_only=True):
     source: FindingSource
     fault_location: Literal["stored_bytes", "read_path", "unknown"] = "unknown"
     served_by: str | None = None  # the server that answered the read, where the store tells
+    request: ClientRequest | None = None  # None for a finding of the replica audit
+    found_size: int | None = None  # of `wrong_size`: the file's size in bytes, if it is known
+    heal_seconds: float | None = None  # of `late_heal`: the measured time until the replica healed
     first_wrong_byte: int | None = None  # offset in the block, against the nearest expected stamp
     operations: list[Operation] = []
     faults: list[FaultEvent] = []

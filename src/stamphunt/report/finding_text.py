@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from stamphunt.model.content import PREFILL_WRITER
 from stamphunt.model.findings import (
+    ClientRequest,
     Finding,
     FindingKind,
     Operation,
@@ -26,6 +27,9 @@ KIND_MEANINGS = {
     FindingKind.REPLICA_MISMATCH: "Replicas still differ after the heal window.",
     FindingKind.MISSING_REPLICA: "A replica is absent or truncated.",
     FindingKind.UNREADABLE_BLOCK: "Reading the block fails after the heal window.",
+    FindingKind.LATE_HEAL: "A replica healed, but only after the heal window.",
+    FindingKind.WRONG_SIZE: "A client saw a file end too early or too late.",
+    FindingKind.MISSING_FILE: "A client was told that an existing file does not exist.",
 }
 LOCATION_NAMES = {"stored_bytes": "the stored bytes", "read_path": "the read path"}
 
@@ -124,6 +128,15 @@ def describe_detection(finding: Finding) -> str:
     return text
 
 
+def describe_request(request: ClientRequest) -> str:
+    text = f"from {request.host}"
+    if request.mount:
+        text += f" through {request.mount}"
+    if request.offset is not None:
+        text = f"{request.length:,} bytes at offset {request.offset:,}, {text}"
+    return text
+
+
 def describe_finding(finding: Finding) -> list[str]:
     start = finding.first_wrong_byte or 0
     shown_bytes = finding.found_bytes[start : start + _SHOWN_BYTE_COUNT].hex(" ", -8)
@@ -133,6 +146,7 @@ def describe_finding(finding: Finding) -> list[str]:
         "Found": [describe_sector_runs(finding.found_stamps)],
         "Bytes": [shown_bytes and f"from {start}: {shown_bytes}"],
         "Found by": [describe_detection(finding)],
+        "Request": [describe_request(finding.request)] if finding.request else [],
         "Replicas": [f"{item.server} {describe_replica(item)}" for item in finding.replicas],
         "History": list_operations(operations),
         "Faults": [describe_fault(event) for event in finding.faults[-_MAX_FAULTS:]],

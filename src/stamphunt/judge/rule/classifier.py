@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from stamphunt.judge.results import DEFECT_KINDS, Violation
+from stamphunt.judge.results import Violation
 from stamphunt.judge.rule import heap as h
 from stamphunt.judge.rule.state import JudgeState
 from stamphunt.judge.rule.versions import has_tombstone
@@ -16,8 +16,8 @@ from stamphunt.model.content import (
     get_defect,
     split_stamp,
 )
-from stamphunt.model.findings import FindingKind
-from stamphunt.model.layout import Layout
+from stamphunt.model.findings import FindingKind, classify_content
+from stamphunt.model.layout import BLOCK_MASK, Layout
 from stamphunt.stamp.blocks import generate_block, is_mix_of
 
 MAX_EXPECTED_STAMPS = 256
@@ -62,9 +62,12 @@ class Classifier:
                 self.mixed_count += read != 0
                 self._remember_mix(subject.content, data)
                 return None
-        if not self._is_new(subject.address, DEFECT_KINDS[defect], subject.content):
+        kind = classify_content(subject.content)
+        # A defect of a file is reported at the first block that shows it, not at each.
+        address = subject.address & ~BLOCK_MASK if defect == Defect.FILE else subject.address
+        if not self._is_new(address, kind, subject.content):
             return None
-        violation = self._create_violation(subject, DEFECT_KINDS[defect], subject.content, read)
+        violation = self._create_violation(subject, kind, subject.content, read)
         violation.reader, violation.found_bytes = subject.operation, data
         return violation
 
