@@ -18,6 +18,7 @@ from stamphunt.model.roles import ROLES, Role
 from stamphunt.model.run import METADATA_PROCESS, Endpoint, RunSpec
 from stamphunt.model.scenario import Contract, Scenario
 from stamphunt.model.toml_file import InvalidValueError
+from stamphunt.targets.extents import ExtentTarget
 from stamphunt.targets.registry import load_adapter
 
 _PORTS_PER_PROCESS = 2
@@ -151,6 +152,11 @@ def _assign_machines(spec: RunSpec, cluster: Cluster) -> RunSpec:
             "the role 'checker', so that the copies of a record are on different machines"
         )
     owners = {name: index for index, item in enumerate(machines) for name in item.servers}
+    if issubclass(load_adapter(spec.scenario.target.adapter), ExtentTarget):
+        # A server that joins the store later needs a scanner on its machine from the start.
+        spec = structs.replace(
+            spec, server_names=list(dict.fromkeys([*spec.server_names, *owners]))
+        )
     if not owners:
         machine_indexes["server"] = _assign_nodes(spec, cluster, "server")
     elif missing := [name for name in spec.server_names if name not in owners]:

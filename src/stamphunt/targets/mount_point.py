@@ -45,7 +45,9 @@ class MountPoint:
                     or _is_remote_file_system(status.st_dev)
                 ):
                     raise
-                raise NotMountedError(errno.ENOTCONN, f"no store is mounted at {self._root}") from error
+                raise NotMountedError(
+                    errno.ENOTCONN, f"no store is mounted at {self._root}"
+                ) from error
             self._store_identity = status.st_dev, status.st_ino
             return result
         finally:
