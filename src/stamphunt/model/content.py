@@ -10,6 +10,8 @@ unknown offset, and otherwise the file's size plus 2.
 
 from enum import IntEnum
 
+from stamphunt.model.file_observation import FileObservation, FileObservationKind
+
 SECTOR_SIZE = 512
 SEQUENCE_BITS = 40
 SEQUENCE_MASK = (1 << SEQUENCE_BITS) - 1
@@ -65,6 +67,12 @@ def has_bytes(content: int) -> bool:
 def encode_file_size(size: int) -> int:
     """Return the content ID of a file that a client found to have the wrong `size`, in bytes."""
     return -(min(size + _FIRST_SIZE_DIGEST, _MAX_DIGEST) << _DEFECT_BITS | Defect.FILE)
+
+
+def encode_file_observation(observation: FileObservation) -> int:
+    if observation.kind == FileObservationKind.WRONG_SIZE:
+        return encode_file_size(observation.size)
+    return END_OF_FILE if observation.kind == FileObservationKind.END_OF_FILE else FILE_NOT_FOUND
 
 
 def decode_file_size(content: int) -> int | None:
