@@ -57,6 +57,17 @@ class AuditSettings(Section, frozen=True, kw_only=True):
     max_abandoned_read_fraction: Fraction = 0.5
 
 
+class VerdictSettings(Section, frozen=True, kw_only=True):
+    """How much evidence `pass` needs."""
+
+    min_load_fraction: Fraction = 0.25  # of the planned block writes
+    min_fault_fraction: Fraction = 0.9  # of the planned faults
+    max_error_fraction: Fraction = 0.02  # of the reads, and of the writes, outside faults
+    max_lost_outcome_fraction: Fraction = 0.05  # of all operations
+    min_narrow_bound_fraction: Fraction = 0.5  # of all operations, and of those during faults
+    max_stall_fraction: Fraction = 0.5  # of the run's duration
+
+
 class Phase(Section, frozen=True, kw_only=True):
     at: Duration = 0.0
     files: tuple[int, int] | None = None  # inclusive index range
@@ -110,6 +121,7 @@ class Scenario(Section, frozen=True, kw_only=True):
     checker: CheckerSettings = field(default_factory=CheckerSettings)
     contract: ContractSettings = field(default_factory=ContractSettings)
     audit: AuditSettings = field(default_factory=AuditSettings)
+    verdict: VerdictSettings = field(default_factory=VerdictSettings)
     workload: WorkloadSettings = field(default_factory=WorkloadSettings)
     faults: list[FaultSettings] = []
     waivers: list[Waiver] = []
