@@ -3,16 +3,15 @@
 import asyncio
 import contextlib
 import secrets
-import time
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Any, Literal, NoReturn
+from typing import Any, NoReturn
 
 from msgspec import json, structs
 
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.store import ABSENT, MetadataUnavailableError
-from stamphunt.model.roles import Role
-from stamphunt.model.timeline import FaultEvent
+from stamphunt.model.fault_event import EventRole, FaultEvent
+from stamphunt.model.health import ReplicaSetHealth
 from stamphunt.runtime.context import NodeContext
 
 _CLOCK_KEY = "timeline/clock"
@@ -28,7 +27,9 @@ class Timeline:
         self._metadata = context.metadata
         self._events: list[FaultEvent] = []
         self._indexes: dict[str, int] = {}
-        self._clock_origin = time.monotonic()
+        self._get_loop_time = asyncio.get_running_loop().time
+        self._clock_origin = self._get_loop_time()
+        self.health = ReplicaSetHealth.from_spec(context.spec)
         self.on_refresh: Callable[[], Awaitable[None]] | None = None
 
     async def load(self) -> None:
@@ -36,10 +37,12 @@ class Timeline:
         entries = await retry_until_available(lambda: self._metadata.get_prefix(_EVENT_PREFIX))
         clock = await retry_until_available(lambda: self._metadata.get(_CLOCK_KEY))
         events = (json.decode(entry.value, type=FaultEvent) for entry in entries.values())
-        self._events = sorted(events, key=lambda event: event.begin_seconds)
-        self._indexes = {event.id: index for index, event in enumerate(self._events)}
+        for event in sorted(events, key=lambda event: event.begin_seconds):
+            self._apply_event(event)
         times = [event.end_seconds or event.begin_seconds for event in self._events]
-        self._clock_origin = time.monotonic() - max([float(clock.value) if clock else 0.0, *times])
+        self._clock_origin = self._get_loop_time() - max(
+            [float(clock.value) if clock else 0.0, *times]
+        )
 
     async def run(self) -> NoReturn:
         while True:
@@ -48,13 +51,16 @@ class Timeline:
                 await self._metadata.put(_CLOCK_KEY, repr(self.get_time()).encode())
 
     def get_time(self) -> float:
-        return time.monotonic() - self._clock_origin
+        return self._get_loop_time() - self._clock_origin
 
     def get_events(self) -> Sequence[FaultEvent]:
         return self._events
 
     def get_event(self, event_id: str) -> FaultEvent | None:
-        return self._events[self._indexes[event_id]] if event_id in self._indexes else None
+        return self.health.get_event(event_id)
+
+    def get_open_events(self) -> list[FaultEvent]:
+        return self.health.get_open_events()
 
     async def refresh(self) -> None:
         if self.on_refresh is not None:
@@ -64,7 +70,7 @@ class Timeline:
         self,
         *,
         action: str,
-        role: Role | Literal["metadata"],
+        role: EventRole,
         index: int,
         planned: bool = True,
         confirmed: bool = False,
@@ -86,19 +92,22 @@ class Timeline:
             confirmed=confirmed,
         )
         assert event.id not in self._indexes
-        self._indexes[event.id] = len(self._events)
-        self._events.append(event)
+        self._apply_event(event)
         return await self._save_event(event.id)
 
     async def update_event(self, event_id: str, **changes: Any) -> FaultEvent:
-        index = self._indexes[event_id]
-        self._events[index] = structs.replace(self._events[index], **changes)
+        self._apply_event(structs.replace(self._events[self._indexes[event_id]], **changes))
         return await self._save_event(event_id)
 
     async def end_event(self, event_id: str) -> FaultEvent:
         """Keep the end of an event that has already ended."""
         end_seconds = self._events[self._indexes[event_id]].end_seconds
         return await self.update_event(event_id, end_seconds=end_seconds or self.get_time())
+
+    def _apply_event(self, event: FaultEvent) -> None:
+        index = self._indexes.setdefault(event.id, len(self._events))
+        self._events[index : index + 1] = [event]
+        self.health.apply_event(event)
 
     async def _save_event(self, event_id: str) -> FaultEvent:
         """Use compare-and-swap, because a delayed `put` could overwrite a newer state."""

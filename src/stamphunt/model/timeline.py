@@ -1,38 +1,14 @@
-"""The fault timeline.
+"""Read access to the fault timeline."""
 
-Times are run seconds: a monotonic clock of the coordinator that stands still while the coordinator
-is down. It never runs ahead of real time, so a window measured on it is never too short.
-"""
-
-import math
 from collections.abc import Collection, Iterable, Sequence
-from typing import Literal, Protocol
+from typing import TYPE_CHECKING, Protocol
 
-from msgspec import Struct
+from stamphunt.model.fault_event import FaultEvent
 
-from stamphunt.model.roles import Role
+if TYPE_CHECKING:
+    from stamphunt.model.health import ReplicaSetHealth
 
-
-class FaultEvent(Struct, frozen=True, kw_only=True):
-    id: str
-    action: str  # a FaultAction, "crash", "unreachable", "metadata_outage" or "external"
-    role: Role | Literal["metadata"]  # a metadata fault affects every replica set
-    index: int
-    node: str  # display name
-    begin_seconds: float
-    end_seconds: float | None = None  # None while the fault lasts
-    heal_window_seconds: float
-    planned: bool = True
-    confirmed: bool = False  # the machine reported that the fault was applied
-    block_writes: int = 0  # issued to the affected replica sets while it lasted
-    error: str = ""  # why applying or undoing it failed, with hook output
-
-    def affects_servers(self, servers: Collection[int]) -> bool:
-        return self.role == "metadata" or (self.role == "server" and self.index in servers)
-
-    @property
-    def heal_deadline_seconds(self) -> float:
-        return math.inf if self.end_seconds is None else self.end_seconds + self.heal_window_seconds
+__all__ = ["FaultEvent", "FaultView", "get_heal_deadline"]
 
 
 def get_heal_deadline(events: Iterable[FaultEvent], servers: Collection[int]) -> float:
@@ -42,13 +18,15 @@ def get_heal_deadline(events: Iterable[FaultEvent], servers: Collection[int]) ->
 
 
 class FaultView(Protocol):
-    """Read access to the timeline."""
+    @property
+    def health(self) -> "ReplicaSetHealth":
+        """The index over the events. Periodic code must use it instead of `get_events`."""
 
     def get_time(self) -> float:
         """Return the current run seconds."""
 
     def get_events(self) -> Sequence[FaultEvent]:
-        """Return all events in order of their begin. Events are never removed."""
+        """Return all events in the order in which they were recorded. None is ever removed."""
 
     async def refresh(self) -> None:
-        """Return once every crash that happened before this call is in the timeline."""
+        """Return once every crash and stall that happened before this call is in the timeline."""

@@ -1,0 +1,45 @@
+"""One entry of the fault timeline.
+
+Times are run seconds: a monotonic clock of the coordinator that stands still while the coordinator
+is down. It never runs ahead of real time, so a window measured on it is never too short.
+"""
+
+import math
+from collections.abc import Collection
+from typing import Literal
+
+from msgspec import Struct
+
+from stamphunt.model.roles import Role
+
+# A "metadata" fault affects every replica set. A stall has the role "machine".
+EventRole = Role | Literal["metadata", "machine"]
+
+STALL_ACTION = "stall"
+
+
+class FaultEvent(Struct, frozen=True, kw_only=True):
+    id: str
+    action: str  # a FaultAction, "crash", "unreachable", "metadata_outage", "external" or "stall"
+    role: EventRole
+    index: int
+    node: str  # display name
+    begin_seconds: float
+    # None while the fault lasts. A stall always has an end, which advances while it lasts.
+    end_seconds: float | None = None
+    heal_window_seconds: float
+    planned: bool = True
+    confirmed: bool = False  # the machine reported that the fault was applied
+    block_writes: int = 0  # issued to the affected replica sets while it lasted
+    error: str = ""  # why applying or undoing it failed, with hook output
+    detail: str = ""  # a command's name, the kind of a corruption, or what was stalled
+    sequence_id: str = ""  # shared by the events of one generated fault sequence
+    sequence_class: str = ""  # that sequence's steps as text, equal across runs
+
+    def affects_servers(self, servers: Collection[int]) -> bool:
+        return self.role == "metadata" or (self.role == "server" and self.index in servers)
+
+    @property
+    def heal_deadline_seconds(self) -> float:
+        """For display only: `ReplicaSetHealth.get_heal_deadline` also counts stalls."""
+        return math.inf if self.end_seconds is None else self.end_seconds + self.heal_window_seconds
