@@ -66,6 +66,11 @@ class MountedTarget(Target):
         period = math.lcm(workload.host_count, len(get_options(scenario).mounts))
         return min(period, max(workload.client_count, workload.host_count))
 
+    @classmethod
+    def get_route_name(cls, scenario: Scenario, client_index: int) -> str:
+        options: MountOptions = get_options(scenario)
+        return options.mounts[client_index % len(options.mounts)]
+
     async def create_files(self) -> None:
         await run_in_thread(self._create_files)
 

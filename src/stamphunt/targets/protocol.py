@@ -27,15 +27,6 @@ class BlockStatus(IntEnum):
 
 
 @dataclass(slots=True)
-class RequestTimes:
-    """The caller's own times enclose these, so a session may leave any entry unchanged."""
-
-    read_clock: Callable[[], int]  # nanoseconds; may be called from any thread
-    started_at: Int64Array  # per request: read before the first call to the store
-    ended_at: Int64Array  # per request: read after the last call has returned
-
-
-@dataclass(slots=True)
 class IoBatch:
     """Independent requests, in no order. Request `i` covers consecutive blocks of one file.
 
@@ -46,14 +37,29 @@ class IoBatch:
     addresses: Int64Array  # per request: its first block
     offsets: Int64Array  # per request, and one more entry
     is_write: BoolArray  # per request
-    sequences: Int64Array  # per request: grows within the session; names a write in a fence
+    # Per request: unique in the session, and above every sequence passed to `fence_write` so far.
+    sequences: Int64Array
     buffer: ByteArray  # page-aligned
     statuses: ByteArray  # per block: BlockStatus, initially UNKNOWN; set by the session
     served_by: Int64Array  # per request: a server index, initially -1; set if the store tells
     # By request index; set by the session. The blocks that were not transferred stay UNKNOWN.
     file_observations: dict[int, FileObservation] = field(default_factory=dict)
     checks_file_sizes: bool = False  # asks the session to check the size of each file that it reads
-    times: RequestTimes | None = None  # asks the session for the exact times of its calls
+
+
+class TimedCompletion(ABC):
+    """An `on_complete` callback that also takes the exact times of a session's calls.
+
+    Times are nanoseconds of CLOCK_MONOTONIC_RAW. Setting them is optional. They belong to the
+    callback and not to the batch, so that a session that wraps another one, and does more work
+    before it reports a request, does not pass on the inner session's times.
+    """
+
+    issued_at: Int64Array  # per request: read just before its first call to the store
+    completed_at: Int64Array  # per request: read just after its last call has returned
+
+    @abstractmethod
+    def __call__(self, indexes: Int64Array) -> None: ...
 
 
 def allocate_buffer(size: int) -> ByteArray:
@@ -188,6 +194,11 @@ class Target(ABC):
         """Return N such that clients 0 to N - 1 cover every route to the store, such as mounts."""
         return scenario.workload.host_count
 
+    @classmethod
+    def get_route_name(cls, scenario: Scenario, client_index: int) -> str | None:
+        """Name the client's route to the store in findings, such as its mount. Does no I/O."""
+        return None
+
     async def check_client(self, client_index: int) -> str:
         """Check the client's route to the files for the preflight, and return its description."""
         return f"client {client_index}"
@@ -197,6 +208,19 @@ class Target(ABC):
 
     async def fence_session(self, session_id: int) -> bool:
         """Like `Session.fence_write`, for every write of a session whose process is dead."""
+        return False
+
+    async def get_primary(self, servers: Sequence[int]) -> int | None:
+        """Return the server that leads the replica set `servers`, to aim a fault at it."""
+        return None
+
+    @classmethod
+    def get_command_names(cls, scenario: Scenario) -> list[str]:
+        """Name the `command` faults that the adapter carries out itself, without a hook."""
+        return []
+
+    async def run_command(self, name: str, server_index: int) -> bool:
+        """Carry out one of `get_command_names` on a server. Return whether it took effect."""
         return False
 
     @classmethod

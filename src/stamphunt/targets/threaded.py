@@ -19,7 +19,7 @@ from stamphunt.model.arrays import Int64Array
 from stamphunt.model.file_observation import FileObservation, FileObservationKind
 from stamphunt.model.layout import Layout, split_address
 from stamphunt.targets.file_checks import check_file_size, is_missing_file_error
-from stamphunt.targets.protocol import BlockStatus, IoBatch, RequestTimes
+from stamphunt.targets.protocol import BlockStatus, IoBatch, TimedCompletion
 
 logger = logging.getLogger(__name__)
 
@@ -145,7 +145,7 @@ class ThreadedSession:
         path, offset = self._layout.get_path(file_index), block * self._layout.block_size
         observation = None
         try:
-            with _record_times(batch.times, index):
+            with _record_times(request.on_complete, index):
                 observation = self._transfer_blocks(batch, index, path, offset)
             if request.checks_file_size and observation is None:
                 observation = check_file_size(self._client, self._layout, path)
@@ -193,11 +193,11 @@ class ThreadedSession:
 
 
 @contextlib.contextmanager
-def _record_times(times: RequestTimes | None, index: int) -> Iterator[None]:
-    if times is not None:
-        times.started_at[index] = times.read_clock()
+def _record_times(on_complete: Callable[[Int64Array], None], index: int) -> Iterator[None]:
+    if isinstance(on_complete, TimedCompletion):
+        on_complete.issued_at[index] = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
     try:
         yield
     finally:
-        if times is not None:
-            times.ended_at[index] = times.read_clock()
+        if isinstance(on_complete, TimedCompletion):
+            on_complete.completed_at[index] = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
