@@ -100,6 +100,13 @@ def _add_run_commands(commands: _Commands) -> None:
     run.add_argument(
         "--resume", action="store_true", help="continue the stopped run in --output-directory"
     )
+    run.add_argument("--label", default="", metavar="NAME", help="name the release under test")
+    run.add_argument(
+        "--earlier-coverage",
+        type=Path,
+        metavar="FILE",
+        help="prefer the fault sequences that this verdict.json or campaign.json did not cover",
+    )
     _add_machine_options(run)
 
     status = commands.add("status", "status:show_status", "print the verdict so far")

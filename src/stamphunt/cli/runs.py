@@ -11,12 +11,16 @@ from argparse import Namespace
 from collections.abc import Iterator
 from pathlib import Path
 
+from msgspec import Struct, field
+
 from stamphunt.cli.output import print_json, print_lines, print_message
 from stamphunt.cli.progress import show_progress
 from stamphunt.cli.scenarios import resolve_scenario
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.fault_coverage import FaultCoverage
 from stamphunt.model.output_files import FINDINGS_FILE, VERIFY_DIRECTORY
 from stamphunt.model.scenario import Scenario
+from stamphunt.model.stored_json import read_json
 from stamphunt.model.verdict import EXIT_CODES, Verdict
 from stamphunt.report.finding_index import index_findings
 from stamphunt.report.finding_text import describe_finding
@@ -29,6 +33,7 @@ def start_run(arguments: Namespace) -> int:
     with _suspend_garbage_collection():
         scenario = _get_scenario(arguments)  # imports the adapter
         from stamphunt.deployment.commands import run_scenario  # slow; input errors come first
+    earlier_coverage = _read_coverage(arguments.earlier_coverage)
     directory = arguments.output_directory or (
         _RUNS_DIRECTORY / f"{time.strftime('%Y%m%d-%H%M%S')}-{os.getpid()}"
     )
@@ -41,6 +46,8 @@ def start_run(arguments: Namespace) -> int:
             cluster_file=arguments.cluster,
             host_config=arguments.host_config,
             on_status=on_status,
+            label=arguments.label,
+            earlier_coverage=earlier_coverage,
         )
     return _print_result(verdict, directory, directory, arguments.json)
 
@@ -88,6 +95,14 @@ def _get_scenario(arguments: Namespace) -> Scenario | None:
             "--bug, --seed and --duration"
         )
     return None
+
+
+class _CoverageFile(Struct):
+    fault_coverage: FaultCoverage = field(default_factory=FaultCoverage)
+
+
+def _read_coverage(path: Path | None) -> FaultCoverage:
+    return (read_json(path, _CoverageFile) if path else _CoverageFile()).fault_coverage
 
 
 def _print_result(verdict: Verdict, directory: Path, results: Path, as_json: bool) -> int:

@@ -7,6 +7,8 @@ import socket
 from collections.abc import Callable
 from pathlib import Path
 
+from msgspec import structs
+
 from stamphunt.coordinator.status import create_verdict
 from stamphunt.deployment.announcement import announce_run, read_current_run
 from stamphunt.deployment.cluster_file import Cluster, load_cluster
@@ -18,6 +20,7 @@ from stamphunt.faults.environment import enter_fault_namespaces
 from stamphunt.faults.host_config import HostConfig, load_host_config
 from stamphunt.faults.validation import check_faults
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.fault_coverage import FaultCoverage
 from stamphunt.model.output_files import (
     CLUSTER_LINK,
     FINDINGS_FILE,
@@ -49,6 +52,8 @@ def run_scenario(
     cluster_file: Path | None,
     host_config: Path | None,
     on_status: StatusCallback,
+    label: str,
+    earlier_coverage: FaultCoverage,
 ) -> Verdict:
     directory = output_directory.absolute()
     config = load_host_config(host_config)
@@ -60,7 +65,9 @@ def run_scenario(
     else:
         assert scenario is not None
         cluster = load_cluster(cluster_file) if cluster_file else None
-        spec = plan_run(scenario, cluster)
+        spec = structs.replace(
+            plan_run(scenario, cluster), label=label, earlier_coverage=earlier_coverage
+        )
     check_faults(spec, 0, config, bool(load_adapter(spec.scenario.target.adapter).services))
     _check_cluster_is_free(cluster, spec)
     if not resume:

@@ -12,9 +12,10 @@ A node is a role and an index, such as server 2. It has one data directory and s
 Client K runs on client host `K % host_count`. Each machine runs one `agent-N`.
 """
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from stamphunt.model.content import FIRST_CLIENT_WRITER
+from stamphunt.model.fault_coverage import FaultCoverage
 from stamphunt.model.layout import Layout
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.roles import Role
@@ -42,6 +43,9 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     machine_names: tuple[str, ...] = ("local",)
     machine_indexes: dict[Role, list[int]] = {}  # by role and node index
     real_disk_faults: bool = False  # loop file systems instead of emulation
+    label: str = ""  # names the release under test
+    # What the earlier runs of a campaign covered, so that this run prefers other fault sequences.
+    earlier_coverage: FaultCoverage = field(default_factory=FaultCoverage)
 
     def get_node_count(self, role: Role) -> int:
         return {
