@@ -1,9 +1,13 @@
-"""Journal records: 32 bytes each. A record's position is its index in its shard's log.
+"""Journal records: 32 bytes each. A record's log position is its index in its shard's log.
 
-`operation` is `writer << 40 | sequence` of the request. A client numbers its records 1, 2, 3, ...
-per shard in `number`, modulo 2**32, and the judge applies only the first occurrence. Control
-records have `operation == 0` and no number: they are idempotent. A client's record covers `count`
-blocks from `address`, within one region. Outcomes may cover a request in several records.
+`operation` is `writer << 40 | sequence` of the request. A writer's outcomes are numbered 1, 2, 3,
+... per shard in `number`, modulo 2**32, and only the first occurrence counts. Control records have
+`operation == 0` and no number: they are idempotent. A client's record covers `count` blocks from
+`address`, within one region. Outcomes may cover a request in several records.
+
+Hosts journal their clients' records in batches with measured times. The ordering stage turns those
+into the kinds up to WRITE_NOT_ISSUED, sorted by time, which are all that the judge applies. A log
+of format 1 has no batches, and is applied in log order. See docs/internals/ordering.md.
 """
 
 from enum import IntEnum
@@ -24,9 +28,14 @@ RECORD_DTYPE = np.dtype(
     ],
     align=True,
 )
+# A client's record with the CLOCK_MONOTONIC_RAW nanoseconds of its call, as a relay submits it.
+TIMED_RECORD_DTYPE = np.dtype(
+    [*RECORD_DTYPE.descr, ("issued_at", "<i8"), ("completed_at", "<i8")], align=True
+)
 RECORD_SIZE = RECORD_DTYPE.itemsize
 PAYLOAD_BYTES_PER_RECORD = 16
 FLAG_HAS_PAYLOAD = 1
+FLAG_CALL_RETURNED = 2  # on WRITE_UNKNOWN: the call returned an error, or its process is dead
 _SERVER_CODE_COUNT = 127  # the other 7 bits of `flags`, apart from 0
 
 
@@ -51,13 +60,23 @@ class RecordKind(IntEnum):
     PREFILL_ACKNOWLEDGED = 12
     WRITER_CLOSED = 13  # open writes of writer `content` become unknown, open reads abandoned
     WRITER_FENCED = 14  # writer `content` is dead, and none of its writes can land any more
-    GENERATION = 15  # no effect; its position is a write generation
+    GENERATION = 15  # `address` is a reference time that was read before the append, or 0
     NOTE = 16  # the payload is passed through to the judge's event stream
 
     # 16 bytes in `address` and `content`. Payload records directly follow their owner, in the
     # same append, in the owner's shard. They have no operation and no number, and are dropped
     # with a duplicate owner. The first one holds the length in bytes in `address`.
     PAYLOAD = 17
+
+    WRITE_NOT_ISSUED = 18  # the write was cancelled before its call
+
+    # Only in the log, as parts of a host's batch; see judge/ordering/batch_format.py.
+    WRITE_STARTED = 19  # the call has no outcome yet
+    BATCH = 20
+    EXCHANGE = 21
+    TIMES = 22
+    WATERMARK = 23
+    HOST_DROPPED = 24  # the order no longer waits for the watermark of host `content`
 
 
 def encode_server(server_index: int) -> int:
