@@ -43,7 +43,7 @@ class MachineMonitor:
             for event in timeline.get_events()
             if event.action in ("crash", "unreachable", "metadata_outage")
             and event.end_seconds is None
-            if event.role != "metadata"
+            if event.role != "metadata" and event.role != "machine"
         }
         self.errors: dict[int, str] = dict.fromkeys(self._machine_indexes, "not contacted yet")
         self.is_starting = True  # machines that have not come up yet are no faults
