@@ -34,6 +34,26 @@ class Violation(Struct, kw_only=True, tag=True):
     reader: int = 0  # the read's operation; 0 if a refusal completes the proof
     read_begin: int = -1  # position of the read's registration; -1 if there is no open read
     witness: int = 0  # stamp of the version that proves the violation; 0 if none is needed
+    log_position: int = -1  # index in the journal of the record at `position`, if it is known
+    record_flags: int = 0  # of that record
+
+
+class ContentChange(Struct, kw_only=True, tag=True):
+    """Two reads returned different legal contents, although no write could land between them.
+
+    Under `regular`, an unknown write may appear and disappear while replicas heal. The judge does
+    not know the heal windows, so `findings.content_changes` decides whether this is a violation.
+    """
+
+    position: int  # of the result of the second read
+    address: int
+    content: int  # the stamp that the second read returned
+    previous_content: int
+    reader: int  # the operation of the second read
+    read_begin: int
+    first_begin: int  # the earlier begin of the two reads
+    changed_position: int  # as in BlockStates; it is before `first_begin`
+    is_unacknowledged: bool  # `content` is the stamp of an unknown write
 
 
 class Note(Struct, tag=True):
@@ -41,6 +61,9 @@ class Note(Struct, tag=True):
 
     position: int
     data: bytes
+
+
+Event = Violation | ContentChange | Note
 
 
 class JudgeCounts(Struct, kw_only=True):
