@@ -19,7 +19,7 @@ import uvloop
 
 from benchmarks.history import Load
 from stamphunt.audit import protocol
-from stamphunt.audit.scope import Extents, Scope, Units
+from stamphunt.audit.scope import Ranges, Scope, Units
 from stamphunt.audit.worker.judges import Judges
 from stamphunt.audit.worker.sources import create_handle
 from stamphunt.journal.settings import Settings
@@ -57,7 +57,7 @@ class Scrubber:
 
     async def _run_rounds(self, slot, generation):
         judges, layout = self._judges, self._layout
-        files = Extents.from_files(layout, layout.file_blocks)
+        files = Ranges.from_files(layout, layout.file_blocks)
         for set_index in self._set_indexes:
             members = np.array([set_index])
             units = Units(UNIT_BLOCKS, layout.file_blocks // UNIT_BLOCKS, SET_COUNT, members)
@@ -65,7 +65,7 @@ class Scrubber:
                 Scope(files, units), generation, SCRUB_BLOCKS, SCRUB_BLOCKS, False
             )
             fence = await judges.take_generation()
-            root = Extents(scope.extents.starts[:1], scope.extents.ends[-1:])
+            root = Ranges(scope.ranges.starts[:1], scope.ranges.ends[-1:])
             requests = [
                 protocol.ExpectedRequest(
                     create_handle(slot * len(judges.shards) + shard),

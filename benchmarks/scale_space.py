@@ -33,7 +33,7 @@ from benchmarks.support.simulated_store import (
     SimulatedStore,
 )
 from stamphunt.audit.auditor import Auditor
-from stamphunt.audit.scope import Extents
+from stamphunt.audit.scope import Ranges
 from stamphunt.audit.warmup import load_kernels
 from stamphunt.audit.worker.investigator import Investigator
 from stamphunt.findings.collector import FindingCollector
@@ -114,10 +114,10 @@ class SimulatedRun:
             task.cancel()
 
     async def append_prefill(self):
-        files = Extents.from_files(self.layout, self.layout.file_blocks)
+        files = Ranges.from_files(self.layout, self.layout.file_blocks)
         for kind in RecordKind.PREFILL_INTENT, RecordKind.PREFILL_ACKNOWLEDGED:
-            extents = zip(files.starts.tolist(), files.ends.tolist(), strict=True)
-            records = [make_control_record(kind, start, end) for start, end in extents]
+            ranges = zip(files.starts.tolist(), files.ends.tolist(), strict=True)
+            records = [make_control_record(kind, start, end) for start, end in ranges]
             await self.cluster.history.append_control(np.concatenate(records))
 
     async def append_writes(self, total_count, writes_per_second=math.inf):

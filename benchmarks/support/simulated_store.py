@@ -85,10 +85,10 @@ class SimulatedStore:
     async def _read_scope(self, name, scan):
         scope = scan.request.scope
         addresses, contents = self.get_blocks(int(scope.units.members[0]))
-        window = slice(*addresses.searchsorted([scope.extents.starts[0], scope.extents.ends[-1]]))
+        window = slice(*addresses.searchsorted([scope.ranges.starts[0], scope.ranges.ends[-1]]))
         addresses, contents = addresses[window], contents[window]
         lost = [address for holder, address in self.lost_blocks if holder == name]
-        is_stored = scope.extents.contains(addresses) & ~np.isin(addresses, lost)
+        is_stored = scope.ranges.contains(addresses) & ~np.isin(addresses, lost)
         scan.add_entries(addresses[is_stored], contents[is_stored])
         block_count = scope.select_prefilled(scan.layout).count_blocks() or int(is_stored.sum())
         scan.read_bytes = block_count * scan.layout.block_size

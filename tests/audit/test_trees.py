@@ -5,7 +5,7 @@ import math
 import numpy as np
 import pytest
 
-from stamphunt.audit.scope import ADDRESS_LIMIT, Extents, Scope, Units
+from stamphunt.audit.scope import ADDRESS_LIMIT, Ranges, Scope, Units
 from stamphunt.audit.tree import NODE_WORDS, HashTree
 from stamphunt.audit.worker.descent import FANOUT, LEAF_ENTRIES, find_differing_leaves
 from stamphunt.model.layout import Layout, make_address
@@ -23,7 +23,7 @@ def test_scope_equals_brute_force(seed):
     placement = Placement([[], [], []], unit_blocks, -(-file_blocks // unit_blocks), table)
     blocks = np.concatenate([make_address(index, 0) + np.arange(file_blocks) for index in range(4)])
     selected = blocks[random.random(len(blocks)) < random.choice([0.1, 0.9, 1])]
-    scope = Scope(Extents.from_addresses(selected), Units.from_placement(placement, table[0]))
+    scope = Scope(Ranges.from_addresses(selected), Units.from_placement(placement, table[0]))
     expected = selected[placement.get_set_indexes(selected) == table[0]]
     assert scope.get_addresses().tolist() == expected.tolist()
     assert blocks[scope.contains(blocks)].tolist() == expected.tolist()
@@ -41,7 +41,7 @@ def test_scope_equals_brute_force(seed):
 
 def test_nodes_of_shards_add_up():
     addresses, contents = np.arange(1000), np.arange(1000) * 7
-    ranges = Extents(np.array([0, 100, 999]), np.array([50, 900, 2000]))
+    ranges = Ranges(np.array([0, 100, 999]), np.array([50, 900, 2000]))
     shards = [HashTree(addresses[i::3].copy(), contents[i::3].copy(), KEY) for i in range(3)]
     total = np.sum([shard.get_nodes(ranges) for shard in shards], axis=0)
     assert total.tolist() == HashTree(addresses, contents, KEY).get_nodes(ranges).tolist()
@@ -66,7 +66,7 @@ async def test_one_difference_costs_a_logarithmic_number_of_hashes(size, change)
         node_counts.append(len(nodes[0]) // NODE_WORDS)
         return nodes
 
-    root = Extents(np.array([0]), np.array([size]))
+    root = Ranges(np.array([0]), np.array([size]))
     leaves = await find_differing_leaves(root, await get_nodes(root), get_nodes)
     assert leaves.contains(np.array([index]))[0]
     assert leaves.count_blocks() <= 2 * LEAF_ENTRIES

@@ -13,6 +13,7 @@ from stamphunt.audit.worker.reporter import Reporter
 from stamphunt.audit.worker.rounds import Rounds
 from stamphunt.findings.collector import FindingCollector
 from stamphunt.judge.client import HistoryClient
+from stamphunt.model.heal_times import HealTimes
 from stamphunt.model.placement import Placement
 from stamphunt.model.timeline import FaultEvent, FaultView
 from stamphunt.runtime.context import NodeContext
@@ -28,7 +29,11 @@ class AuditProgress(Struct, kw_only=True):
     # From the start of the final audit, these two add up to all blocks of all replicas, holes
     # included. Before, the first counts the written blocks that rounds have compared.
     replica_blocks_verified: int = 0
+    replica_blocks_holes: int = 0
     replica_blocks_pending: int = 0
+    heal_times: HealTimes = HealTimes()
+    warnings: list[str] = []  # for the user; they do not affect the verdict
+    waiting_for: str = ""  # what the final audit waits for now; empty while it advances
     blocks_read_back: int = 0
     audited_bytes_by_server: dict[str, int] = {}  # really read, by rounds and the final audit
     round_count: int = 0

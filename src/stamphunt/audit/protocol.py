@@ -6,7 +6,7 @@ expires. A request for one that is gone fails with RemoteError, and the auditor 
 
 from msgspec import Struct
 
-from stamphunt.audit.scope import Extents, Scope
+from stamphunt.audit.scope import Ranges, Scope
 from stamphunt.audit.tree import TreeKey
 from stamphunt.judge.results import BlockStates
 from stamphunt.model.arrays import Int64Array
@@ -71,12 +71,12 @@ class TreeRequest(Struct, array_like=True):
     handle: Handle
     key: TreeKey
     left_out: Int64Array
-    root: Extents
+    root: Ranges
 
 
 class RangesRequest(Struct, array_like=True):
     handle: Handle
-    ranges: Extents
+    ranges: Ranges
 
 
 class WrittenRequest(Struct, array_like=True):
@@ -97,11 +97,11 @@ class WrittenBlocks(Struct, array_like=True):
 class ExpectedRequest(Struct, array_like=True):
     handle: Handle
     shard: int
-    generation: int  # committed before the scan
-    fence: int  # committed after the scan
+    start_generation: int  # committed before the scan
+    end_generation: int  # committed after the scan
     scope: Scope
     key: TreeKey
-    root: Extents
+    root: Ranges
 
 
 class ExpectedTree(Struct, array_like=True):

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from stamphunt.audit.scope import Extents, Scope, Units
+from stamphunt.audit.scope import Ranges, Scope, Units
 from stamphunt.model.placement import Placement
 from stamphunt.model.run import RunSpec
 from stamphunt.model.timeline import FaultEvent, FaultView, get_heal_deadline
@@ -93,7 +93,7 @@ class Topology:
                 return
             self._changed_seconds = self._faults.get_time()
         self.placement = placement
-        files = Extents.from_files(self._spec.layout, self._spec.layout.file_blocks)
+        files = Ranges.from_files(self._spec.layout, self._spec.layout.file_blocks)
         scopes = {
             index: Scope(files, Units.from_placement(placement, index))
             for index in np.unique(placement.table).tolist()

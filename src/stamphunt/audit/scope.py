@@ -1,4 +1,4 @@
-"""Sets of blocks: sorted extents, restricted to the placement units of one replica set.
+"""Sets of blocks: sorted ranges, restricted to the placement units of one replica set.
 
 A scope names 2 PB in a few kilobytes, because its units are enumerated only on demand.
 """
@@ -15,7 +15,7 @@ from stamphunt.model.placement import Placement, compute_unit
 ADDRESS_LIMIT = 1 << 62
 NO_ADDRESSES: Int64Array = np.zeros(0, np.int64)
 
-_EXTENTS_PER_STEP = 4096
+_RANGES_PER_STEP = 4096
 
 
 def expand_ranges(starts: Int64Array, counts: Int64Array) -> Int64Array:
@@ -33,7 +33,7 @@ def merge_addresses(parts: list[Int64Array]) -> Int64Array:
     return addresses[is_first]
 
 
-class Extents(Struct, array_like=True, eq=False):
+class Ranges(Struct, array_like=True, eq=False):
     """Ascending, disjoint, non-empty address ranges [start, end), each within one file."""
 
     starts: Int64Array
@@ -43,11 +43,11 @@ class Extents(Struct, array_like=True, eq=False):
         return len(self.starts)
 
     @classmethod
-    def from_addresses(cls, addresses: Int64Array) -> "Extents":
+    def from_addresses(cls, addresses: Int64Array) -> "Ranges":
         return cls(addresses, addresses + 1).coalesce()
 
     @classmethod
-    def from_files(cls, layout: Layout, block_count: int) -> "Extents":
+    def from_files(cls, layout: Layout, block_count: int) -> "Ranges":
         """Return the first `block_count` blocks of every file."""
         starts = np.arange(layout.file_count if block_count else 0, dtype=np.int64) << FILE_SHIFT
         return cls(starts, starts + block_count)
@@ -63,21 +63,21 @@ class Extents(Struct, array_like=True, eq=False):
         result: BoolArray = np.append(self.starts, ADDRESS_LIMIT)[indexes] <= addresses
         return result
 
-    def clip(self, start: int, end: int) -> "Extents":
+    def clip(self, start: int, end: int) -> "Ranges":
         if start >= end:
-            return Extents(NO_ADDRESSES, NO_ADDRESSES)
+            return Ranges(NO_ADDRESSES, NO_ADDRESSES)
         window = slice(
             np.searchsorted(self.ends, start, "right"), np.searchsorted(self.starts, end)
         )
-        return Extents(np.maximum(self.starts[window], start), np.minimum(self.ends[window], end))
+        return Ranges(np.maximum(self.starts[window], start), np.minimum(self.ends[window], end))
 
-    def coalesce(self, max_gap: int = 0) -> "Extents":
-        """Join extents that are at most `max_gap` blocks apart. They may overlap."""
+    def coalesce(self, max_gap: int = 0) -> "Ranges":
+        """Join ranges that are at most `max_gap` blocks apart. They may overlap."""
         if not len(self):
             return self
         is_break = self.starts[1:] - self.ends[:-1] > max_gap
         is_break |= self.starts[1:] >> FILE_SHIFT != self.starts[:-1] >> FILE_SHIFT
-        return Extents(self.starts[np.append(True, is_break)], self.ends[np.append(is_break, True)])
+        return Ranges(self.starts[np.append(True, is_break)], self.ends[np.append(is_break, True)])
 
     def split(self, buffer_blocks: int, max_blocks: int, max_count: int) -> Iterator["Chunk"]:
         """Yield chunks of at most `buffer_blocks` in `max_count` ranges of `max_blocks` each."""
@@ -120,9 +120,9 @@ class Units(Struct, array_like=True, eq=False):
         result: BoolArray = is_member[units - units // self.period * self.period]
         return result
 
-    def count_blocks(self, extents: Extents) -> Int64Array:
-        """Return the number of blocks that each of `extents` has in these units."""
-        first, last = extents.starts, extents.ends - 1
+    def count_blocks(self, ranges: Ranges) -> Int64Array:
+        """Return the number of blocks that each of `ranges` has in these units."""
+        first, last = ranges.starts, ranges.ends - 1
         whole = self._count_before(self._get_units(last) + 1)
         whole -= self._count_before(self._get_units(first))
         head = self.contains(first) * self._get_offsets(first)
@@ -142,23 +142,23 @@ class Units(Struct, array_like=True, eq=False):
         result: Int64Array = self._get_starts(ranks) + offsets
         return result
 
-    def select_overlapping(self, extents: Extents) -> BoolArray:
-        """Mark the extents that have a block in these units."""
-        first_ranks = self._count_before(self._get_units(extents.starts))
-        result: BoolArray = self._count_before(self._get_units(extents.ends - 1) + 1) > first_ranks
+    def select_overlapping(self, ranges: Ranges) -> BoolArray:
+        """Mark the ranges that have a block in these units."""
+        first_ranks = self._count_before(self._get_units(ranges.starts))
+        result: BoolArray = self._count_before(self._get_units(ranges.ends - 1) + 1) > first_ranks
         return result
 
-    def intersect(self, extents: Extents, limit: int) -> Extents:
-        """Return a prefix of the intersection, of at most `limit` extents. Empty means none."""
+    def intersect(self, ranges: Ranges, limit: int) -> Ranges:
+        """Return a prefix of the intersection, of at most `limit` ranges. Empty means none."""
         if len(self.members) == self.period:
-            return Extents(extents.starts[:limit], extents.ends[:limit])
-        first_ranks = self._count_before(self._get_units(extents.starts))
-        counts = self._count_before(self._get_units(extents.ends - 1) + 1) - first_ranks
+            return Ranges(ranges.starts[:limit], ranges.ends[:limit])
+        first_ranks = self._count_before(self._get_units(ranges.starts))
+        counts = self._count_before(self._get_units(ranges.ends - 1) + 1) - first_ranks
         counts = np.diff(np.minimum(np.cumsum(counts), limit), prepend=0)
         starts = self._get_starts(expand_ranges(first_ranks, counts))
-        return Extents(
-            np.maximum(starts, np.repeat(extents.starts, counts)),
-            np.minimum(starts + self.unit_blocks, np.repeat(extents.ends, counts)),
+        return Ranges(
+            np.maximum(starts, np.repeat(ranges.starts, counts)),
+            np.minimum(starts + self.unit_blocks, np.repeat(ranges.ends, counts)),
         ).coalesce()
 
     def _get_starts(self, ranks: Int64Array) -> Int64Array:
@@ -184,52 +184,52 @@ ALL_UNITS = Units(1 << FILE_SHIFT, 1, 1, np.zeros(1, np.int64))
 
 
 class Scope(Struct, array_like=True, eq=False):
-    """The blocks that are in `extents` and in `units`."""
+    """The blocks that are in `ranges` and in `units`."""
 
-    extents: Extents
+    ranges: Ranges
     units: Units
 
     def count_blocks(self) -> int:
-        return int(self.units.count_blocks(self.extents).sum())
+        return int(self.units.count_blocks(self.ranges).sum())
 
     def contains(self, addresses: Int64Array) -> BoolArray:
-        return self.extents.contains(addresses) & self.units.contains(addresses)
+        return self.ranges.contains(addresses) & self.units.contains(addresses)
 
     def clip(self, start: int, end: int = ADDRESS_LIMIT) -> "Scope":
-        return Scope(self.extents.clip(start, end), self.units)
+        return Scope(self.ranges.clip(start, end), self.units)
 
     def select_prefilled(self, layout: Layout) -> "Scope":
-        starts = self.extents.starts
+        starts = self.ranges.starts
         limits = (starts >> FILE_SHIFT << FILE_SHIFT) + layout.prefill_blocks
-        ends = np.minimum(self.extents.ends, limits)
-        return Scope(Extents(starts[starts < ends], ends[starts < ends]), self.units)
+        ends = np.minimum(self.ranges.ends, limits)
+        return Scope(Ranges(starts[starts < ends], ends[starts < ends]), self.units)
 
     def split_by_shard(self, layout: Layout) -> list["Scope"]:
         """Return for each shard a part that has all of that shard's blocks."""
-        starts, ends, size = self.extents.starts, self.extents.ends, layout.region_blocks
+        starts, ends, size = self.ranges.starts, self.ranges.ends, layout.region_blocks
         is_shared = (starts & BLOCK_MASK) // size != (ends - 1 & BLOCK_MASK) // size
         if is_shared.all():
             return [self] * layout.shard_count
         shards = layout.get_shard(starts)
         indexes = (np.flatnonzero(is_shared | (shards == n)) for n in range(layout.shard_count))
-        return [Scope(Extents(starts[part], ends[part]), self.units) for part in indexes]
+        return [Scope(Ranges(starts[part], ends[part]), self.units) for part in indexes]
 
-    def iterate_extents(self) -> Iterator[Extents]:
+    def iterate_ranges(self) -> Iterator[Ranges]:
         """Yield exactly the blocks of the scope, in ascending steps of bounded size."""
-        remaining = self.extents
-        while len(step := self.units.intersect(remaining, _EXTENTS_PER_STEP)):
+        remaining = self.ranges
+        while len(step := self.units.intersect(remaining, _RANGES_PER_STEP)):
             yield step
             remaining = remaining.clip(int(step.ends[-1]), ADDRESS_LIMIT)
 
     def get_addresses(self) -> Int64Array:
-        steps = (step.get_addresses() for step in self.iterate_extents())
+        steps = (step.get_addresses() for step in self.iterate_ranges())
         return np.concatenate([NO_ADDRESSES, *steps])
 
     def find_end(self, block_count: int) -> int:
         """Return the address after the first `block_count` blocks; ADDRESS_LIMIT if no more."""
-        totals = np.append(0, np.cumsum(self.units.count_blocks(self.extents)))
+        totals = np.append(0, np.cumsum(self.units.count_blocks(self.ranges)))
         index = int(np.searchsorted(totals, block_count, "right")) - 1
-        if index == len(self.extents):
+        if index == len(self.ranges):
             return ADDRESS_LIMIT
-        start = self.extents.starts[index : index + 1]
+        start = self.ranges.starts[index : index + 1]
         return int(self.units.skip_blocks(start, block_count - int(totals[index]))[0])

@@ -8,7 +8,7 @@ any range is a node, and the nodes of disjoint trees, such as the shards', add u
 import numpy as np
 from numba import njit
 
-from stamphunt.audit.scope import Extents, expand_ranges
+from stamphunt.audit.scope import Ranges, expand_ranges
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.content import PREFILL_STAMP, ZEROS
 from stamphunt.model.layout import BLOCK_MASK, Layout
@@ -42,18 +42,18 @@ class HashTree:
         for word, sums in zip(key, self._sums, strict=True):
             _accumulate_terms(addresses, contents, word, sums)
 
-    def get_nodes(self, ranges: Extents) -> Int64Array:
+    def get_nodes(self, ranges: Ranges) -> Int64Array:
         """Return NODE_WORDS words for each of `ranges`, which may span files."""
         first, last = self._find_entries(ranges)
         return np.column_stack(
             (last - first, *(self._sums[:, last] - self._sums[:, first]))
         ).ravel()
 
-    def get_addresses(self, ranges: Extents) -> Int64Array:
+    def get_addresses(self, ranges: Ranges) -> Int64Array:
         first, last = self._find_entries(ranges)
         return self._addresses[expand_ranges(first, last - first)]
 
-    def _find_entries(self, ranges: Extents) -> tuple[Int64Array, Int64Array]:
+    def _find_entries(self, ranges: Ranges) -> tuple[Int64Array, Int64Array]:
         return self._addresses.searchsorted(ranges.starts), self._addresses.searchsorted(
             ranges.ends
         )

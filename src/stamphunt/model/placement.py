@@ -7,6 +7,7 @@ each extent on a set of servers. In field names an extent is also called a unit.
 from enum import IntEnum
 from typing import NamedTuple
 
+import numpy as np
 from msgspec import Struct
 
 from stamphunt.model.arrays import Int64Array
@@ -68,6 +69,16 @@ class Placement(Struct, frozen=True, eq=False):
     # False if `table` covers only a sample of the extents, or some of them are UNKNOWN. Any block
     # may then be on any server.
     is_exact: bool = True
+
+    def is_equal(self, other: "Placement") -> bool:
+        return (
+            np.array_equal(self.table, other.table)
+            and all(
+                getattr(self, name) == getattr(other, name)
+                for name in ("unit_blocks", "units_per_file", "set_versions", "is_exact")
+            )
+            and [*map(set, self.replica_sets)] == [*map(set, other.replica_sets)]
+        )
 
     def get_set_indexes(self, addresses: Int64Array) -> Int64Array:
         units = compute_unit(addresses, self.unit_blocks, self.units_per_file)

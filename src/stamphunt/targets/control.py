@@ -18,7 +18,10 @@ from stamphunt.model.process_names import ProcessKind
 from stamphunt.runtime.context import NodeContext
 from stamphunt.stamp.blocks import generate_block, identify_bytes
 from stamphunt.targets import control_protocol as protocol
-from stamphunt.targets.control_protocol import Probe, Reply, call_any
+from stamphunt.targets.control_protocol import Probe, ReplicaProbe, Reply, call_any
+from stamphunt.targets.extents import ExtentTarget, open_copy
+from stamphunt.targets.placement_client import PlacementClient, PlacementUnavailableError
+from stamphunt.targets.placement_service import PlacementService
 from stamphunt.targets.preflight import run_preflight
 from stamphunt.targets.protocol import (
     PAGE_SIZE,
@@ -39,6 +42,7 @@ T = TypeVar("T")
 
 _CREATE_TIMEOUT_SECONDS = 600.0
 _CALL_TIMEOUT_SECONDS = 10.0
+_PLACEMENT_RETRY_SECONDS = 0.5
 
 
 class TargetControl:
@@ -48,6 +52,7 @@ class TargetControl:
             ProcessKind.BULK.get_name(index)
             for index in range(context.spec.get_node_count("client"))
         ]
+        self._placements = PlacementClient(context)
         self._placement: Placement | None = None
 
     async def prepare(self) -> None:
@@ -68,19 +73,29 @@ class TargetControl:
                 )
             raise ConfigurationError(f"preflight check failed: {error}") from error
 
-    async def get_placement(self) -> Placement:
-        """Return the last known placement if a fault keeps the store from answering."""
-        for attempt in itertools.count(1):
-            try:
-                self._placement = await self._call_host(
-                    protocol.GET_PLACEMENT, None, attempt * _CALL_TIMEOUT_SECONDS
-                )
-            except RpcError as error:
-                logger.warning("cannot get the placement: %s", error)
-            if self._placement is not None:
-                break
-        assert self._placement is not None
+    async def query_placement(self) -> Placement:
+        """Return the current placement: the same object as last time if it has not changed.
+
+        Raises PlacementUnavailableError.
+        """
+        placement = await self._placements.query_placement()
+        if self._placement is None or not placement.is_equal(self._placement):
+            self._placement = placement
         return self._placement
+
+    async def get_placement(self) -> Placement:
+        """Like `query_placement`, but return the last known placement if the query fails.
+
+        Use it only to steer. Without any known placement, it waits for the first one.
+        """
+        while True:
+            try:
+                return await self.query_placement()
+            except PlacementUnavailableError as error:
+                logger.warning("%s", error)
+            if self._placement is not None:
+                return self._placement
+            await asyncio.sleep(_PLACEMENT_RETRY_SECONDS)
 
     async def fence_session(self, session_id: int) -> bool:
         try:
@@ -124,6 +139,7 @@ def serve_target_control(context: NodeContext, target: Target) -> None:
         while sessions:
             sessions.popitem()[1].close()
 
+    PlacementService(context, target)
     _register_handler(context, protocol.CREATE_FILES, lambda _: target.create_files())
     _register_handler(context, protocol.REMOVE_FILES, lambda _: target.remove_files())
     _register_handler(context, protocol.GET_PLACEMENT, lambda _: target.get_placement())
@@ -135,11 +151,15 @@ def serve_target_control(context: NodeContext, target: Target) -> None:
 
 def serve_replica_probe(context: NodeContext, target: Target) -> None:
     """Register the handler of `scanner-N`."""
-    _register_handler(
-        context,
-        protocol.READ_REPLICA,
-        lambda address: run_in_thread(lambda: _read_replica(context, target, address)),
-    )
+
+    async def read_replica(probe: ReplicaProbe | int) -> int:
+        if isinstance(probe, int):
+            probe = ReplicaProbe(context.index, probe)
+        if isinstance(target, ExtentTarget):
+            await target.server_registry.load_indexes([probe.server_index])
+        return await run_in_thread(lambda: _read_replica(context, target, probe))
+
+    _register_handler(context, protocol.READ_REPLICA, read_replica)
 
 
 def _register_handler(
@@ -179,15 +199,16 @@ async def _access_block(session: Session, layout: Layout, probe: Probe, sequence
     return identify_bytes(layout, probe.address, batch.buffer.tobytes())
 
 
-def _read_replica(context: NodeContext, target: Target, address: int) -> int:
+def _read_replica(context: NodeContext, target: Target, probe: ReplicaProbe) -> int:
     layout = context.spec.layout
-    file_index, block = split_address(address)
-    path = layout.get_path(file_index)
-    start = block * layout.block_size % PAGE_SIZE
+    file_index, block = split_address(probe.address)
+    offset = (block % probe.extent_blocks if probe.key else block) * layout.block_size
+    start = offset % PAGE_SIZE
     buffer = allocate_buffer(max(layout.block_size, PAGE_SIZE))
     try:
-        with contextlib.closing(target.open_replica(context.index).open_file(path)) as file:
-            count = file.read_into(block * layout.block_size - start, buffer)
+        reader = target.open_replica(probe.server_index)
+        with contextlib.closing(open_copy(reader, layout.get_path(file_index), probe.key)) as file:
+            count = file.read_into(offset - start, buffer)
     except (OSError, ReplicaUnavailableError) as error:
         if isinstance(error, FileNotFoundError):
             return MISSING
@@ -195,4 +216,5 @@ def _read_replica(context: NodeContext, target: Target, address: int) -> int:
         raise ConfigurationError(f"server {server} cannot read its replica: {error}") from error
     if count < start + layout.block_size:
         return MISSING
-    return identify_bytes(layout, address, buffer[start : start + layout.block_size].tobytes())
+    data = buffer[start : start + layout.block_size].tobytes()
+    return identify_bytes(layout, probe.address, data)

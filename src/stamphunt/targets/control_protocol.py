@@ -32,6 +32,15 @@ class Probe(Struct):
     stamp: int = 0  # the stamp to write; 0 reads
 
 
+class ReplicaProbe(Struct):
+    """One block of one server's replica."""
+
+    server_index: int
+    address: int
+    key: str = ""  # of the block's extent
+    extent_blocks: int = 0  # needed with a key
+
+
 def _declare_method(name: str, request_type: Any, value_type: Any) -> Method[Any, Any]:
     return Method(f"target.{name}", request_type, Reply[value_type])
 
@@ -45,8 +54,10 @@ CHECK_CLIENT: Method[int, Reply[str]] = _declare_method("check_client", int, str
 # The reply is the content ID that was read or written, or UNREADABLE after any error.
 ACCESS_PROBE: Method[Probe, Reply[int]] = _declare_method("access_probe", Probe, int)
 CLOSE_PROBES: Method[None, Reply[None]] = _declare_method("close_probes", None, None)
-# Served by `scanner-N`: the content ID of the replica of the block at an address.
-READ_REPLICA: Method[int, Reply[int]] = _declare_method("read_replica", int, int)
+# Served by `scanner-N`: the content ID of the block. An absent or short copy gives MISSING.
+READ_REPLICA: Method[ReplicaProbe | int, Reply[int]] = _declare_method(
+    "read_replica", ReplicaProbe | int, int
+)
 
 
 async def call_any(

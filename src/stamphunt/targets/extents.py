@@ -3,7 +3,7 @@
 from abc import abstractmethod
 from collections.abc import Collection, Sequence
 from functools import cached_property
-from typing import Protocol, runtime_checkable
+from typing import Protocol, cast, runtime_checkable
 
 import numpy as np
 
@@ -32,6 +32,11 @@ class ExtentReader(Protocol):
 
         A copy may be absent, or shorter than the extent, where the extent holds only zeros.
         """
+
+
+def open_copy(reader: ReplicaReader, path: str, key: str) -> ReplicaFile:
+    """Open the copy of an extent of the file `path`: by its `key`, or else as that whole file."""
+    return cast(ExtentReader, reader).open_extent(key) if key else reader.open_file(path)
 
 
 class ExtentTarget(Target):

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from stamphunt.audit.expected import address_groups as partition
-from stamphunt.audit.expected.address_groups import AddressPartition
+from stamphunt.audit.expected.address_groups import AddressGroups
 from stamphunt.audit.expected.service import _ExpectedTreeService
-from stamphunt.audit.scope import ADDRESS_LIMIT, Extents, Scope, Units
+from stamphunt.audit.scope import ADDRESS_LIMIT, Ranges, Scope, Units
 from stamphunt.judge.judge import Judge
 from stamphunt.model.layout import Layout
 from tests.support.history_cluster import WINDOW_WRITES, draw_addresses, generate_load
@@ -40,7 +40,7 @@ def shrink_windows(monkeypatch):
 def test_reads_between_writes_equal_brute_force(tmp_path, seed):
     random = np.random.default_rng(seed)
     judge = Judge(LAYOUT, "linearizable", None)
-    addresses, written = AddressPartition(tmp_path, create_units(0)), np.zeros(0, np.int64)
+    addresses, written = AddressGroups(tmp_path, create_units(0)), np.zeros(0, np.int64)
     for window in range(24):
         new = draw_addresses(random, LAYOUT, 0, WINDOW_WRITES, is_skewed=window % 3 == 0)
         if window % 2:
@@ -59,7 +59,7 @@ def test_cost_of_all_sets_follows_the_changed_blocks(tmp_path, monkeypatch):
     random = np.random.default_rng(0)
     judge = Judge(LAYOUT, "linearizable", None)
     judge.apply(generate_load(draw_addresses(random, LAYOUT, 0, 40 * WINDOW_WRITES, False), 0))
-    addresses, counts = AddressPartition(tmp_path, create_units(0)), []
+    addresses, counts = AddressGroups(tmp_path, create_units(0)), []
     scan_addresses = judge.scan_addresses
 
     def count_addresses(*arguments):
@@ -83,7 +83,7 @@ async def test_windows_of_a_judge_that_is_replaying_hide_no_block(tmp_path):
     random = np.random.default_rng(0)
     written = draw_addresses(random, LAYOUT, 0, 2 * WINDOW_WRITES, False)
     halves = np.split(generate_load(written, 0), 2)
-    scope = Scope(Extents.from_files(LAYOUT, LAYOUT.file_blocks), create_units(1))
+    scope = Scope(Ranges.from_files(LAYOUT, LAYOUT.file_blocks), create_units(1))
 
     async def get_judge(shard, min_position):
         return judge

@@ -331,13 +331,13 @@ async def test_sparse_sets_share_one_pass_over_the_block_index(tmp_path, monkeyp
     monkeypatch.setattr(partition, "_ADDRESSES_PER_INDEX", 1)
     monkeypatch.setattr(sweep, "BATCH_BLOCKS", 24)
     window_starts = []
-    build_window = partition.AddressPartition._build_window
+    build_window = partition.AddressGroups._build_window
 
     def record_window(self, judge, start):
         build_window(self, judge, start)
         window_starts.append(start)
 
-    monkeypatch.setattr(partition.AddressPartition, "_build_window", record_window)
+    monkeypatch.setattr(partition.AddressGroups, "_build_window", record_window)
     options = {"file_blocks": 1 << 31, "file_count": 4, "unit_blocks": 256, "prefill_fraction": 0}
     async with start_cluster(tmp_path, replica_sets=THREE_SETS, **options) as cluster:
         generator = random.Random(1)

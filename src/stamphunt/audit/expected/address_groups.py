@@ -47,7 +47,7 @@ class _Window:
     changed_count: int = 0  # addresses that all reads had to add from the block index
 
 
-class AddressPartition:
+class AddressGroups:
     """Windows of addresses in the equal slots of a temporary file, built on demand.
 
     A read adds the blocks that changed after its windows were built. Once that has cost as much as

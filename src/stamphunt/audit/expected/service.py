@@ -11,7 +11,7 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from stamphunt.audit import protocol
-from stamphunt.audit.expected.address_groups import AddressPartition, get_geometry
+from stamphunt.audit.expected.address_groups import AddressGroups, get_geometry
 from stamphunt.audit.protocol import (
     ExpectedRequest,
     ExpectedTree,
@@ -20,7 +20,7 @@ from stamphunt.audit.protocol import (
     WrittenBlocks,
     WrittenRequest,
 )
-from stamphunt.audit.scope import ADDRESS_LIMIT, NO_ADDRESSES, Extents, Scope, Units
+from stamphunt.audit.scope import ADDRESS_LIMIT, NO_ADDRESSES, Ranges, Scope, Units
 from stamphunt.audit.slots import serve_trees
 from stamphunt.audit.tree import HashTree, get_baseline
 from stamphunt.judge.judge import Judge
@@ -31,9 +31,9 @@ from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.runtime.context import NodeContext
 
 # One step holds the event loop for a few milliseconds; see journal/scale-expected-trees.md.
-_STEP_EXTENTS = 1 << 10
+_STEP_RANGES = 1 << 10
 _STEP_BLOCKS = 1 << 12
-_MAX_LISTED_EXTENT_BLOCKS = 16  # on average
+_MAX_LISTED_RANGE_BLOCKS = 16  # on average
 _MAX_SEARCH_SECONDS = 1.0
 
 
@@ -52,7 +52,7 @@ class _ExpectedTreeService:
         self._layout = context.spec.layout
         self._service = service
         self._directory = context.machine_directory
-        self._partitions: WeakKeyDictionary[Judge, AddressPartition] = WeakKeyDictionary()
+        self._partitions: WeakKeyDictionary[Judge, AddressGroups] = WeakKeyDictionary()
         network = context.network
         self._trees = serve_trees(network)
         network.register(protocol.FIND_WRITTEN, lambda request, _: self._find_written(request))
@@ -81,10 +81,14 @@ class _ExpectedTreeService:
 
     async def _build_tree(self, request: ExpectedRequest) -> ExpectedTree:
         addresses, contents, left_out = [NO_ADDRESSES], [NO_ADDRESSES], [NO_ADDRESSES]
-        async for part in self._iterate_candidates(request.shard, request.fence, request.scope):
-            judge = await self._service.get_judge(request.shard, request.fence)
+        async for part in self._iterate_candidates(
+            request.shard, request.end_generation, request.scope
+        ):
+            judge = await self._service.get_judge(request.shard, request.end_generation)
             states = judge.get_block_states(part)
-            is_exact = select_quiet(states, request.generation) & (np.diff(states.offsets) == 1)
+            is_exact = select_quiet(states, request.start_generation) & (
+                np.diff(states.offsets) == 1
+            )
             exact, stamps = states.addresses[is_exact], states.stamps[states.offsets[:-1][is_exact]]
             differs = stamps != get_baseline(self._layout, exact)
             addresses.append(exact[differs])
@@ -106,12 +110,12 @@ class _ExpectedTreeService:
         self, shard: int, min_position: int, scope: Scope
     ) -> AsyncIterator[Int64Array]:
         """Yield ascending blocks of `scope` that include the written ones."""
-        if scope.extents.count_blocks() > _MAX_LISTED_EXTENT_BLOCKS * len(scope.extents):
+        if scope.ranges.count_blocks() > _MAX_LISTED_RANGE_BLOCKS * len(scope.ranges):
             async for part in self._iterate_addresses(shard, min_position, scope, 0):
                 yield part
             return
         # Such a scope is a list of written blocks, so a search would only repeat their lookup.
-        addresses = scope.extents.get_addresses()
+        addresses = scope.ranges.get_addresses()
         is_own = self._layout.get_shard(addresses) == shard
         addresses = addresses[is_own & scope.units.contains(addresses)]
         for start in range(0, len(addresses), _STEP_BLOCKS):
@@ -121,17 +125,15 @@ class _ExpectedTreeService:
         self, shard: int, min_position: int, scope: Scope, changed_since: int
     ) -> AsyncIterator[Int64Array]:
         """Yield the written blocks of `scope`, ascending, in parts that are not empty."""
-        extents, units, block_count = scope.extents, scope.units, scope.count_blocks()
-        is_narrow = block_count <= units.unit_blocks * max(_STEP_EXTENTS, len(extents))
+        ranges, units, block_count = scope.ranges, scope.units, scope.count_blocks()
+        is_narrow = block_count <= units.unit_blocks * max(_STEP_RANGES, len(ranges))
         # Otherwise the blocks of other sets are few, or the changed blocks bound the cost.
-        is_partitioned = not (
-            is_narrow or changed_since or extents.count_blocks() < 2 * block_count
-        )
+        is_partitioned = not (is_narrow or changed_since or ranges.count_blocks() < 2 * block_count)
         if is_narrow:
-            extents = units.intersect(extents, ADDRESS_LIMIT)
-        while len(extents):
+            ranges = units.intersect(ranges, ADDRESS_LIMIT)
+        while len(ranges):
             judge = await self._service.get_judge(shard, min_position)
-            step = Extents(extents.starts[:_STEP_EXTENTS], extents.ends[:_STEP_EXTENTS])
+            step = Ranges(ranges.starts[:_STEP_RANGES], ranges.ends[:_STEP_RANGES])
             start, end = int(step.starts[0]), int(step.ends[-1])
             if is_partitioned:
                 addresses, end = self._read_partition(judge, start, end, units)
@@ -144,7 +146,7 @@ class _ExpectedTreeService:
                 addresses = addresses[Scope(step, units).contains(addresses)]
             if len(addresses):
                 yield addresses
-            extents = extents.clip(end, ADDRESS_LIMIT)
+            ranges = ranges.clip(end, ADDRESS_LIMIT)
 
     def _read_partition(
         self, judge: Judge, start: int, end: int, units: Units
@@ -152,7 +154,7 @@ class _ExpectedTreeService:
         partition = self._partitions.get(judge)
         try:
             if partition is None or partition.geometry != get_geometry(units):
-                partition = self._partitions[judge] = AddressPartition(self._directory, units)
+                partition = self._partitions[judge] = AddressGroups(self._directory, units)
             return partition.read_addresses(judge, start, end, units)
         except OSError as error:
             self._partitions.pop(judge, None)

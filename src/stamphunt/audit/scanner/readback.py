@@ -49,8 +49,8 @@ class _ClientScan:
         request_count = min(_MAX_REQUESTS_PER_BATCH, limit // batch_count)
         chunks = self._scan.limit_chunks(
             chunk
-            for extents in self._scan.request.scope.iterate_extents()
-            for chunk in extents.split(
+            for ranges in self._scan.request.scope.iterate_ranges()
+            for chunk in ranges.split(
                 _BUFFER_SIZE // size, max(1, _REQUEST_SIZE // size), request_count
             )
         )

@@ -16,7 +16,7 @@ import numpy as np
 
 from stamphunt.audit.protocol import INSPECT_FILES, Excess, FilesRequest, FileStatus
 from stamphunt.audit.scanner.scan import Scan, ScanService
-from stamphunt.audit.scope import Chunk, Extents, Scope
+from stamphunt.audit.scope import Chunk, Ranges, Scope
 from stamphunt.model.arrays import ByteArray, Int64Array
 from stamphunt.model.content import MISSING, UNREADABLE
 from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT, Layout
@@ -36,7 +36,7 @@ _HUGE_PAGE_SIZE = 2 << 20  # direct I/O pins one much faster than 512 small page
 _BUFFER_SIZE = 4 * _HUGE_PAGE_SIZE  # see journal/scanner.md
 _READS_PER_CHUNK = 64
 _MAX_HOLE_READ_SIZE = 64 << 10  # a hole up to this size costs less to read than another request
-_DATA_EXTENTS_PER_STEP = 256
+_DATA_RANGES_PER_STEP = 256
 _MAX_THREADS = 64
 # What file systems return for bad media and failed checksums. Other errors fail the scan.
 _MEDIA_ERRORS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.ENODATA, errno.EILSEQ)
@@ -142,15 +142,15 @@ class _ReplicaScan:
     def _plan_chunks(self) -> Iterator[Chunk]:
         scope = self._scan.request.scope
         buffer_blocks = _BUFFER_SIZE // self._layout.block_size
-        for file_index in np.unique(scope.extents.starts >> FILE_SHIFT).tolist():
+        for file_index in np.unique(scope.ranges.starts >> FILE_SHIFT).tolist():
             start = file_index << FILE_SHIFT
-            for extents in self._plan_file(scope.clip(start, start + BLOCK_MASK + 1), start):
+            for ranges in self._plan_file(scope.clip(start, start + BLOCK_MASK + 1), start):
                 page = self._page_blocks
-                aligned = Extents(extents.starts // page * page, -(-extents.ends // page) * page)
+                aligned = Ranges(ranges.starts // page * page, -(-ranges.ends // page) * page)
                 yield from aligned.coalesce().split(buffer_blocks, buffer_blocks, _READS_PER_CHUNK)
 
-    def _plan_file(self, scope: Scope, start: int) -> Iterator[Extents]:
-        """Yield the extents to read of the file at address `start`."""
+    def _plan_file(self, scope: Scope, start: int) -> Iterator[Ranges]:
+        """Yield the ranges to read of the file at address `start`."""
         layout = self._layout
         with contextlib.ExitStack() as stack:
             try:
@@ -167,28 +167,28 @@ class _ReplicaScan:
                 return
             # A hole in a prefilled range is lost data, and is read like any other block.
             sparse_start = start + layout.prefill_blocks if self._scan.request.skip_holes else end
-            yield from scope.clip(start, min(sparse_start, end)).iterate_extents()
-            for data in self._find_data(file, scope.extents.clip(sparse_start, end)):
-                for extents in Scope(data, scope.units).iterate_extents():
-                    yield extents.coalesce(_MAX_HOLE_READ_SIZE // layout.block_size)
+            yield from scope.clip(start, min(sparse_start, end)).iterate_ranges()
+            for data in self._find_data(file, scope.ranges.clip(sparse_start, end)):
+                for ranges in Scope(data, scope.units).iterate_ranges():
+                    yield ranges.coalesce(_MAX_HOLE_READ_SIZE // layout.block_size)
             if end < start + layout.file_blocks:
                 self._scan.add_tail(scope, end, MISSING)
 
-    def _find_data(self, file: ReplicaFile, extents: Extents) -> Iterator[Extents]:
+    def _find_data(self, file: ReplicaFile, ranges: Ranges) -> Iterator[Ranges]:
         size = self._layout.block_size
         found: list[tuple[int, int]] = []
-        for cursor, end in zip(extents.starts.tolist(), extents.ends.tolist(), strict=True):
+        for cursor, end in zip(ranges.starts.tolist(), ranges.ends.tolist(), strict=True):
             file_start = cursor & ~BLOCK_MASK
             while cursor < end and (data := file.find_data((cursor - file_start) * size)):
                 start = max(cursor, file_start + data[0] // size)
                 cursor = max(start + 1, file_start - (-data[1] // size))
                 if start < end:
                     found.append((start, min(cursor, end)))
-                if len(found) == _DATA_EXTENTS_PER_STEP:
-                    yield Extents(*np.array(found, np.int64).T)
+                if len(found) == _DATA_RANGES_PER_STEP:
+                    yield Ranges(*np.array(found, np.int64).T)
                     found = []
         if found:
-            yield Extents(*np.array(found, np.int64).T)
+            yield Ranges(*np.array(found, np.int64).T)
 
     def _read_chunk(self, file: ReplicaFile, chunk: Chunk, buffer: ByteArray) -> None:
         size = self._layout.block_size

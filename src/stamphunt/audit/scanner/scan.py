@@ -17,7 +17,7 @@ from stamphunt.audit.protocol import (
     ScanStatus,
     TreeRequest,
 )
-from stamphunt.audit.scope import ADDRESS_LIMIT, NO_ADDRESSES, Chunk, Extents, Scope, expand_ranges
+from stamphunt.audit.scope import ADDRESS_LIMIT, NO_ADDRESSES, Chunk, Ranges, Scope, expand_ranges
 from stamphunt.audit.slots import SlotTable, serve_trees
 from stamphunt.audit.tree import HashTree, get_baseline
 from stamphunt.model.arrays import ByteArray, Int64Array
@@ -91,7 +91,7 @@ class Scan:
             return
         self._tails[address >> FILE_SHIFT] = address, content
         file_end = (address & ~BLOCK_MASK) + self.layout.file_blocks
-        first = scope.units.intersect(Extents(np.array([address]), np.array([file_end])), 1).starts
+        first = scope.units.intersect(Ranges(np.array([address]), np.array([file_end])), 1).starts
         prefilled = scope.clip(address).select_prefilled(self.layout)
         if self.request.may_end_early:
             self.end = prefilled.find_end(MAX_ENTRIES)

@@ -1,4 +1,4 @@
-"""One comparison under the generation fence: scan, fence, compare trees, confirm, report.
+"""One comparison between two generations: scan, compare trees, confirm, report.
 
 The caller supplies a generation that is at least a heal window old, and starts a comparison of
 replicas only after the heal window of the set's last fault.
@@ -25,7 +25,7 @@ from stamphunt.audit.protocol import (
     TreeRequest,
 )
 from stamphunt.audit.replica_sets import ReplicaSet, Topology
-from stamphunt.audit.scope import Extents, Scope, merge_addresses
+from stamphunt.audit.scope import Ranges, Scope, merge_addresses
 from stamphunt.audit.worker.descent import find_differing_leaves
 from stamphunt.audit.worker.judges import Judges, TrafficCounter
 from stamphunt.audit.worker.observation import Generation, Observation, select_wrong
@@ -110,17 +110,19 @@ class Comparator:
         start_seconds = self.faults.get_time()
         end = await group.scan(request)
         scope = request.scope.clip(0, end)
-        fence = await self.judges.take_generation()
+        end_generation = await self.judges.take_generation()
         async with self.reserve_judges() as slot:
             addresses = await self._find_candidates(
-                group, request.handle, scope, generation, fence, slot
+                group, request.handle, scope, generation, end_generation, slot
             )
         replies = await group.call_all(
             protocol.GET_CONTENTS, ContentsRequest(request.handle, addresses, True)
         )
         if not len(addresses):
             return Batch(end, None)
-        first = await self._create_observation(group, addresses, replies, generation, fence)
+        first = await self._create_observation(
+            group, addresses, replies, generation, end_generation
+        )
         is_suspect = first.select_suspects()
         is_undecided = is_suspect | (is_final & ~first.history.is_quiet & ~first.history.is_lost)
         if group.is_read_back:
@@ -144,7 +146,7 @@ class Comparator:
         start_seconds = self.faults.get_time()
         is_second_window = start_seconds >= first.seconds + self.context.spec.contract.heal_window
         assert is_second_window or group.is_read_back
-        second, replies = await self._read_again(replica_set, group, first, first.fence)
+        second, replies = await self._read_again(replica_set, group, first, first.end_generation)
         is_reported = await self._report_proven_blocks(
             replica_set, first, second, replies, start_seconds, is_second_window
         )
@@ -162,12 +164,12 @@ class Comparator:
         handle: Handle,
         scope: Scope,
         generation: Generation,
-        fence: Generation,
+        end_generation: Generation,
         slot: int,
     ) -> Int64Array:
         """Return the left-out blocks, and the entries of the leaves in which the trees differ."""
         judges, key = self.judges, (secrets.randbits(63), secrets.randbits(63))
-        root = Extents(scope.extents.starts[:1], scope.extents.ends[-1:])
+        root = Ranges(scope.ranges.starts[:1], scope.ranges.ends[-1:])
         handles = [create_handle(slot * len(judges.shards) + shard) for shard in judges.shards]
         scopes = scope.split_by_shard(self.context.spec.layout)
         expected = await gather_results(
@@ -178,14 +180,14 @@ class Comparator:
                 group.traffic,
             )
             for shard, before, after in zip(
-                judges.shards, generation.positions, fence.positions, strict=True
+                judges.shards, generation.positions, end_generation.positions, strict=True
             )
         )
         left_out = merge_addresses([tree.left_out for tree in expected])
         roots = await group.call_all(protocol.BUILD_TREE, TreeRequest(handle, key, left_out, root))
 
         async def query_trees(
-            method: Method[RangesRequest, Int64Array], ranges: Extents
+            method: Method[RangesRequest, Int64Array], ranges: Ranges
         ) -> list[list[Int64Array]]:
             """Return the replies of the sources, and those of the shards."""
             shards = (
@@ -196,7 +198,7 @@ class Comparator:
                 [group.call_all(method, RangesRequest(handle, ranges)), gather_results(shards)]
             )
 
-        async def get_nodes(ranges: Extents) -> list[Int64Array]:
+        async def get_nodes(ranges: Ranges) -> list[Int64Array]:
             sources, shards = await query_trees(protocol.GET_NODES, ranges)
             return [*sources, np.sum(shards, axis=0)]
 
@@ -213,11 +215,15 @@ class Comparator:
         addresses: Int64Array,
         replies: list[Contents],
         generation: Generation,
-        fence: Generation,
+        end_generation: Generation,
     ) -> Observation:
-        history = await self.judges.get_history(addresses, generation, fence, group.traffic)
+        history = await self.judges.get_history(
+            addresses, generation, end_generation, group.traffic
+        )
         contents = np.stack([reply.contents for reply in replies])
-        return Observation(contents, history, fence, self.faults.get_time(), group.is_read_back)
+        return Observation(
+            contents, history, end_generation, self.faults.get_time(), group.is_read_back
+        )
 
     async def _read_again(
         self,
@@ -227,9 +233,9 @@ class Comparator:
         generation: Generation,
     ) -> tuple[Observation, list[Contents]]:
         replies = await group.read_blocks(first.addresses, replica_set.scope.units)
-        fence = await self.judges.take_generation()
+        end_generation = await self.judges.take_generation()
         return await self._create_observation(
-            group, first.addresses, replies, generation, fence
+            group, first.addresses, replies, generation, end_generation
         ), replies
 
     async def _report_proven_blocks(

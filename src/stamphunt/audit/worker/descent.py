@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable
 
 import numpy as np
 
-from stamphunt.audit.scope import NO_ADDRESSES, Extents
+from stamphunt.audit.scope import NO_ADDRESSES, Ranges
 from stamphunt.audit.tree import NODE_WORDS
 from stamphunt.model.arrays import Int64Array
 
@@ -13,10 +13,10 @@ LEAF_ENTRIES = 8
 
 
 async def find_differing_leaves(
-    root: Extents,
+    root: Ranges,
     root_nodes: list[Int64Array],
-    get_nodes: Callable[[Extents], Awaitable[list[Int64Array]]],
-) -> Extents:
+    get_nodes: Callable[[Ranges], Awaitable[list[Int64Array]]],
+) -> Ranges:
     """Return the ranges in which the trees differ. No tree has over LEAF_ENTRIES entries in one.
 
     `get_nodes` returns the nodes of each tree, as `root_nodes` does for `root`.
@@ -31,10 +31,10 @@ async def find_differing_leaves(
         leaf_ends.append(ranges.ends[differs & is_leaf])
         starts, ends = ranges.starts[differs & ~is_leaf], ranges.ends[differs & ~is_leaf]
         if not len(starts):
-            return Extents(np.sort(np.concatenate(leaf_starts)), np.sort(np.concatenate(leaf_ends)))
+            return Ranges(np.sort(np.concatenate(leaf_starts)), np.sort(np.concatenate(leaf_ends)))
         widths = -(-(ends - starts) // FANOUT)
         bounds = starts[:, None] + widths[:, None] * np.arange(FANOUT + 1)
         bounds = np.minimum(bounds, ends[:, None])
         is_used = bounds[:, :-1] < bounds[:, 1:]
-        ranges = Extents(bounds[:, :-1][is_used], bounds[:, 1:][is_used])
+        ranges = Ranges(bounds[:, :-1][is_used], bounds[:, 1:][is_used])
         trees = await get_nodes(ranges)

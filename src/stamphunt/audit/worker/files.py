@@ -110,7 +110,7 @@ class FileCheck:
         if not replicas:
             return []
         scope = self._replica_set.scope.clip(make_address(file_index, 0))
-        addresses = scope.units.intersect(scope.extents, 1).starts
+        addresses = scope.units.intersect(scope.ranges, 1).starts
         history = await self._comparator.judges.get_history(addresses, generation, generation)
         problem = "is one file under several names, and not a copy on each server"
         finding = self._create_finding(

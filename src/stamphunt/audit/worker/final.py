@@ -13,7 +13,7 @@ import numpy as np
 
 from stamphunt.audit.protocol import POLL_SECONDS
 from stamphunt.audit.replica_sets import ReplicaSet
-from stamphunt.audit.scope import Extents, Scope
+from stamphunt.audit.scope import Ranges, Scope
 from stamphunt.audit.worker.comparison import Comparator
 from stamphunt.audit.worker.observation import Generation
 from stamphunt.audit.worker.sweep import HostPool, Sweep
@@ -164,9 +164,9 @@ class FinalAudit:
         for item in self._sets:
             if item.servers:
                 self.sweeps.append(create_sweep(item, item.scope, None))
-            files = item.scope.extents
+            files = item.scope.ranges
             for indexes in np.array_split(np.arange(len(files)), part_count):
-                scope = Scope(Extents(files.starts[indexes], files.ends[indexes]), item.scope.units)
+                scope = Scope(Ranges(files.starts[indexes], files.ends[indexes]), item.scope.units)
                 self.sweeps.append(create_sweep(item, scope, self._hosts))
 
     def _update_sweeps(self, group: asyncio.TaskGroup, generation: Generation) -> bool:

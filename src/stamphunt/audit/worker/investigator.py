@@ -168,9 +168,9 @@ class Investigator:
             before = Generation([violation.read_begin] * self._layout.shard_count, 0.0)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_TIMEOUT_SECONDS):
-                    fence = await self._judges.take_generation()
+                    end_generation = await self._judges.take_generation()
                     addresses = np.array([violation.address])
-                    history = await self._judges.get_history(addresses, before, fence)
+                    history = await self._judges.get_history(addresses, before, end_generation)
                     is_quiet = bool(history.is_quiet[0] and not history.is_lost[0])
                     if is_quiet:
                         for stamp in history.states.get_stamps(0):

@@ -7,7 +7,7 @@ import numpy as np
 from stamphunt.audit import protocol
 from stamphunt.audit.expected.service import select_quiet
 from stamphunt.audit.protocol import StatesRequest, WrittenBlocks, WrittenRequest
-from stamphunt.audit.scope import Extents, Scope
+from stamphunt.audit.scope import Ranges, Scope
 from stamphunt.audit.worker.observation import BlockHistory, Generation
 from stamphunt.judge.client import HistoryClient
 from stamphunt.judge.results import concatenate_states
@@ -110,21 +110,23 @@ class Judges:
         written = np.concatenate([shard.addresses for shard in shards])
         is_sparse = written & BLOCK_MASK >= self._layout.prefill_blocks
         written = written[is_sparse & (written < end)]
-        prefilled = scope.select_prefilled(self._layout).extents
+        prefilled = scope.select_prefilled(self._layout).ranges
         starts, ends = np.append(prefilled.starts, written), np.append(prefilled.ends, written + 1)
-        return end, Scope(Extents(np.sort(starts), np.sort(ends)).coalesce(), scope.units)
+        return end, Scope(Ranges(np.sort(starts), np.sort(ends)).coalesce(), scope.units)
 
     async def get_history(
         self,
         addresses: Int64Array,
         generation: Generation,
-        fence: Generation,
+        end_generation: Generation,
         traffic: TrafficCounter | None = None,
     ) -> BlockHistory:
         """`addresses` must ascend, and not be empty."""
         shards = self._layout.get_shard(addresses)
         requests = [
-            StatesRequest(shard, fence.positions[shard], part[start : start + _STATES_PER_REQUEST])
+            StatesRequest(
+                shard, end_generation.positions[shard], part[start : start + _STATES_PER_REQUEST]
+            )
             for shard in self.shards
             for part in [addresses[shards == shard]]
             for start in range(0, len(part), _STATES_PER_REQUEST)

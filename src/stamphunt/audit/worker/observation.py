@@ -39,11 +39,11 @@ class BlockHistory:
 
 @dataclass(frozen=True)
 class Observation:
-    """Contents that were read between a generation and `fence`."""
+    """Contents that were read between a generation and `end_generation`."""
 
     contents: Int64Array
     history: BlockHistory
-    fence: Generation
+    end_generation: Generation
     seconds: float  # run seconds, read after `history`, which may be newer than the fence
     is_read_back: bool = False
 

@@ -228,7 +228,7 @@ class Reporter:
             first_wrong_byte=find_first_wrong_byte(layout, address, data, others) if data else None,
             faults=select_faults(self._faults.get_events(), evidence.servers),
             seconds=self._faults.get_time(),
-            position=observation.fence.positions[layout.get_shard(address)],
+            position=observation.end_generation.positions[layout.get_shard(address)],
             address=address,
             content=content,
         )

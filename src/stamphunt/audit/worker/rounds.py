@@ -15,7 +15,7 @@ import numpy as np
 
 from stamphunt.audit.protocol import ScanRequest
 from stamphunt.audit.replica_sets import ReplicaSet
-from stamphunt.audit.scope import ADDRESS_LIMIT, ALL_UNITS, Extents, Scope, Units, merge_addresses
+from stamphunt.audit.scope import ADDRESS_LIMIT, ALL_UNITS, Ranges, Scope, Units, merge_addresses
 from stamphunt.audit.worker.backlog import Backlog
 from stamphunt.audit.worker.comparison import Comparator, DisturbedError
 from stamphunt.audit.worker.observation import Generation, Observation
@@ -156,10 +156,10 @@ class Rounds:
         # The backlog holds a heal window of rounds.
         share = self._settings.interval / (self._heal_window + self._settings.interval)
         limit = min(_MAX_ROUND_BLOCKS, int(_BACKLOG_BLOCKS * share))
-        files = Scope(Extents.from_files(self._layout, self._layout.file_blocks), ALL_UNITS)
+        files = Scope(Ranges.from_files(self._layout, self._layout.file_blocks), ALL_UNITS)
         addresses, is_complete = await self._find_writes(files, generation, since, limit)
         if faulty and not is_complete:
-            scope = Scope(files.extents, Units.from_placement(placement, *faulty))
+            scope = Scope(files.ranges, Units.from_placement(placement, *faulty))
             limit = min(len(faulty) * _MAX_ROUND_BLOCKS, _MAX_URGENT_BLOCKS)
             urgent, _ = await self._find_writes(scope, generation, since, limit)
             addresses = merge_addresses([addresses, urgent])
@@ -182,7 +182,7 @@ class Rounds:
         judges, traffic = self._comparator.judges, self._comparator.statistics.traffic
         parts: list[Int64Array] = []
         for window in scope.clip(self._search_cursor), scope.clip(0, self._search_cursor):
-            if len(window.extents):
+            if len(window.ranges):
                 shard_limit = max(1, (limit - sum(map(len, parts))) // len(judges.shards))
                 shards = await judges.search_shards(
                     window, generation, shard_limit, since, traffic=traffic
@@ -252,7 +252,7 @@ class Rounds:
         self, queue: _SetQueue, generation: Generation, addresses: Int64Array
     ) -> None:
         if len(addresses):
-            scope = Scope(Extents.from_addresses(addresses), queue.replica_set.scope.units)
+            scope = Scope(Ranges.from_addresses(addresses), queue.replica_set.scope.units)
             await self._compare_scope(queue, generation, scope, skip_holes=False)
             self._comparator.statistics.verified_blocks += len(addresses) * len(
                 queue.replica_set.servers
@@ -265,7 +265,7 @@ class Rounds:
             end, scope = await comparator.judges.plan_batch(
                 scope, generation, block_count, block_count, False, comparator.statistics.traffic
             )
-        if len(scope.extents):
+        if len(scope.ranges):
             end = min(end, await self._compare_scope(queue, generation, scope, skip_holes=True))
         queue.scrub_cursor = end % ADDRESS_LIMIT
 

@@ -15,7 +15,7 @@ from stamphunt.audit.protocol import (
     ScanRequest,
     ScanStatus,
 )
-from stamphunt.audit.scope import Extents, Scope, Units
+from stamphunt.audit.scope import Ranges, Scope, Units
 from stamphunt.audit.worker.judges import TrafficCounter
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.process_names import ProcessKind
@@ -117,6 +117,6 @@ class SourceGroup:
     async def read_blocks(self, addresses: Int64Array, units: Units) -> list[Contents]:
         """Read `addresses`, which must ascend, and return the result of each source."""
         handle = create_handle()
-        scope = Scope(Extents.from_addresses(addresses), units)
+        scope = Scope(Ranges.from_addresses(addresses), units)
         await self.scan(ScanRequest(handle, scope, False, min(len(addresses), 4), True))
         return await self.call_all(protocol.GET_CONTENTS, ContentsRequest(handle, addresses, True))

@@ -95,7 +95,7 @@ class Sweep:
         """Forget all progress. `run` must not be running."""
         self._cursor = 0
         self._limit = self._first_limit  # of the next batch
-        files = self._scope.extents
+        files = self._scope.ranges
         is_checked = self._scope.units.select_overlapping(files) & (not self.is_read_back)
         self._unchecked_files = files.starts[is_checked] >> FILE_SHIFT
         self._has_failed = False
@@ -176,7 +176,7 @@ class Sweep:
                 )
             if self._wasted_count < _MAX_ATTEMPTS and not self.is_read_back:
                 self.problem = ""
-            if len(scope.extents):
+            if len(scope.ranges):
                 handle, is_client = create_handle(self._slot), self.is_read_back
                 request = ScanRequest(handle, scope, not is_client, depth, is_client, True)
                 batch = await comparator.compare(self.replica_set, group, request, generation, True)

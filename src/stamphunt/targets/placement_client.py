@@ -1,0 +1,113 @@
+"""Asks the store where its data is, through any client host. No answer comes from a cache."""
+
+import asyncio
+import secrets
+from collections.abc import Iterable, Sequence
+from typing import TypeVar
+
+import numpy as np
+
+from stamphunt.metadata.store import MetadataUnavailableError
+from stamphunt.model.arrays import Int64Array
+from stamphunt.model.placement import Placement, compute_unit
+from stamphunt.model.process_names import ProcessKind
+from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.shared_call import SharedCall
+from stamphunt.targets import placement_service as service
+from stamphunt.targets.extents import EXTENTS_PER_QUERY
+from stamphunt.targets.placement_service import LocatedExtent, PlacementQuery
+from stamphunt.targets.server_registry import ServerRegistry
+from stamphunt.transport.method import Method, RpcError
+
+__all__ = ["LocatedExtent", "PlacementClient", "PlacementUnavailableError"]
+
+Result = TypeVar("Result")
+
+_CALL_TIMEOUT_SECONDS = service.POLL_SECONDS + 3.0
+_FIRST_QUERY_TIMEOUT_SECONDS = 15.0
+_MAX_QUERY_TIMEOUT_SECONDS = 1800.0
+_HOSTS_PER_QUERY = 3
+_NO_EXTENTS: Int64Array = np.zeros(0, np.int64)
+
+
+class PlacementUnavailableError(RpcError):
+    """The store did not say where its data is. That confirms no earlier placement."""
+
+
+class PlacementClient:
+    """Every coroutine raises PlacementUnavailableError."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._host_count = context.spec.get_node_count("client")
+        self._host = 0
+        self._query_timeout = _FIRST_QUERY_TIMEOUT_SECONDS
+        self._extent_blocks: int | None = None
+        self._query_table_once = SharedCall(self._query_table)
+        self.registry = ServerRegistry(context)  # has every server of the results so far
+
+    async def get_extent_blocks(self) -> int:
+        """Return the extent length of an ExtentTarget, or 0 for an adapter that has a table."""
+        if self._extent_blocks is None:
+            self._extent_blocks = await self._run_query(service.QUERY_EXTENT_BLOCKS)
+        return self._extent_blocks
+
+    async def query_placement(self) -> Placement:
+        return await self._query_table_once()
+
+    async def locate_extents(self, extent_numbers: Int64Array) -> list[LocatedExtent]:
+        """Only for an ExtentTarget. `extent_numbers` must ascend."""
+        extents: list[LocatedExtent] = []
+        for start in range(0, len(extent_numbers), EXTENTS_PER_QUERY):
+            page = extent_numbers[start : start + EXTENTS_PER_QUERY]
+            extents += await self._run_query(service.LOCATE_EXTENTS, page)
+        await self._load_servers({extent.servers for extent in extents})
+        return extents
+
+    async def locate_block(self, address: int) -> LocatedExtent:
+        if extent_blocks := await self.get_extent_blocks():
+            per_file = -(-self._context.spec.layout.file_blocks // extent_blocks)
+            number = compute_unit(address, extent_blocks, per_file)
+            return (await self.locate_extents(np.array([number])))[0]
+        placement = await self.query_placement()
+        return LocatedExtent(tuple(sorted(set(placement.get_servers(address)))))
+
+    async def _query_table(self) -> Placement:
+        placement: Placement = await self._run_query(service.QUERY_TABLE)
+        await self._load_servers(placement.replica_sets)
+        return placement
+
+    async def _load_servers(self, replica_sets: Iterable[Sequence[int]]) -> None:
+        servers = {server for replica_set in replica_sets for server in replica_set}
+        try:
+            await self.registry.load_indexes(servers)
+        except MetadataUnavailableError as error:
+            raise PlacementUnavailableError(f"cannot read the joined servers: {error}") from error
+        if invalid := servers.difference(range(len(self.registry.get_names()))):
+            raise PlacementUnavailableError(
+                f"the placement has the server indexes {sorted(invalid)}, "
+                f"but the adapter has named {len(self.registry.get_names())} servers"
+            )
+
+    async def _run_query(
+        self, method: Method[PlacementQuery, Result | None], numbers: Int64Array = _NO_EXTENTS
+    ) -> Result:
+        """Stay with the host that answered last. After a timeout, allow twice as long."""
+        for _ in range(min(self._host_count, _HOSTS_PER_QUERY)):
+            host, timeout = self._host, self._query_timeout
+            query = PlacementQuery(secrets.randbits(63), numbers)
+            try:
+                async with asyncio.timeout(timeout):
+                    while True:
+                        result = await self._context.network.call(
+                            ProcessKind.BULK.get_name(host), method, query, _CALL_TIMEOUT_SECONDS
+                        )
+                        if result is not None:
+                            return result
+            except RpcError as error:
+                problem = str(error)
+            except TimeoutError:
+                problem = f"no result on client host {host} within {timeout:g} s"
+                self._query_timeout = min(2 * timeout, _MAX_QUERY_TIMEOUT_SECONDS)
+            self._host = (host + 1) % self._host_count
+        raise PlacementUnavailableError(f"the placement query failed: {problem}")

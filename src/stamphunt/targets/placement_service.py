@@ -1,0 +1,112 @@
+"""Runs the adapter's placement queries on a client host. A query may outlast many RPC calls."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Coroutine
+from typing import Any, TypeVar
+
+from msgspec import Struct
+
+from stamphunt.model.arrays import Int64Array
+from stamphunt.model.placement import ExtentId, ExtentState, Placement
+from stamphunt.runtime.context import NodeContext
+from stamphunt.targets.extents import ExtentTarget
+from stamphunt.targets.protocol import Target
+from stamphunt.transport.method import Method, RemoteError
+
+logger = logging.getLogger(__name__)
+
+Result = TypeVar("Result")
+
+POLL_SECONDS = 2.0
+
+_ABANDONED_SECONDS = 60.0
+
+
+class LocatedExtent(Struct, frozen=True, array_like=True, gc=False):
+    """An ExtentLocation with sorted server indexes in place of the names."""
+
+    servers: tuple[int, ...]
+    state: ExtentState = ExtentState.PLACED
+    key: str = ""
+    version: int = 0
+
+
+class PlacementQuery(Struct, array_like=True):
+    query_id: int  # a repeated request waits for the query that the first one started
+    extent_numbers: Int64Array  # for LOCATE_EXTENTS, as `compute_unit` numbers them
+
+
+# The reply is None if the query is still running after POLL_SECONDS.
+QUERY_TABLE: Method[PlacementQuery, Placement | None] = Method(
+    "placement.query_table", PlacementQuery, Placement | None
+)
+LOCATE_EXTENTS: Method[PlacementQuery, list[LocatedExtent] | None] = Method(
+    "placement.locate_extents", PlacementQuery, list[LocatedExtent] | None
+)
+# The result is 0 unless the adapter is an ExtentTarget.
+QUERY_EXTENT_BLOCKS: Method[PlacementQuery, int | None] = Method(
+    "placement.query_extent_blocks", PlacementQuery, int | None
+)
+
+
+class PlacementService:
+    def __init__(self, context: NodeContext, target: Target) -> None:
+        self._context = context
+        self._target = target
+        self._register_query(QUERY_TABLE, lambda _: target.get_placement())
+        self._register_query(LOCATE_EXTENTS, self._locate_extents)
+        self._register_query(QUERY_EXTENT_BLOCKS, lambda _: self._query_extent_blocks())
+        self._extent_blocks = 0
+
+    def _register_query(
+        self,
+        method: Method[PlacementQuery, Result | None],
+        run_query: Callable[[Int64Array], Coroutine[Any, Any, Result]],
+    ) -> None:
+        running: dict[int, tuple[asyncio.Task[Result], asyncio.TimerHandle]] = {}
+
+        def end_query(query_id: int) -> None:
+            if entry := running.pop(query_id, None):
+                for cancellable in entry:
+                    cancellable.cancel()
+
+        async def poll_query(query: PlacementQuery) -> Result | None:
+            if query.query_id in running:
+                task, timer = running[query.query_id]
+                timer.cancel()
+            else:
+                task = asyncio.create_task(run_query(query.extent_numbers))
+            loop = asyncio.get_running_loop()
+            timer = loop.call_later(_ABANDONED_SECONDS, end_query, query.query_id)
+            running[query.query_id] = task, timer
+            await asyncio.wait([task], timeout=POLL_SECONDS)
+            if not task.done() or task.cancelled():
+                return None
+            end_query(query.query_id)
+            if error := task.exception():
+                logger.warning("%s failed: %r", method.name, error)
+                raise RemoteError(f"{type(error).__name__}: {error}") from error
+            return task.result()
+
+        self._context.network.register(method, lambda query, _: poll_query(query))
+
+    async def _query_extent_blocks(self) -> int:
+        if isinstance(self._target, ExtentTarget) and not self._extent_blocks:
+            self._extent_blocks = await self._target.get_extent_blocks()
+        return self._extent_blocks
+
+    async def _locate_extents(self, numbers: Int64Array) -> list[LocatedExtent]:
+        assert isinstance(self._target, ExtentTarget)
+        per_file = -(-self._context.spec.layout.file_blocks // await self._query_extent_blocks())
+        extents = [ExtentId(*divmod(number, per_file)) for number in numbers.tolist()]
+        locations = await self._target.locate_extents(extents)
+        if len(locations) != len(extents):
+            raise ValueError(
+                f"locate_extents returned {len(locations)} locations for {len(extents)} extents"
+            )
+        replica_sets = await self._target.resolve_servers(locations)
+        return [
+            LocatedExtent(servers, location.state, location.key, location.version)
+            for servers, location in zip(replica_sets, locations, strict=True)
+        ]
