@@ -197,6 +197,8 @@ def test_units_parse_and_format():
 def list_keys(struct_type, prefix=""):
     for field in struct_type.fields:
         member = field.type.item_type if isinstance(field.type, inspect.ListType) else field.type
+        if isinstance(member, inspect.UnionType):
+            member = member.types[0]
         if isinstance(member, inspect.StructType):
             yield from list_keys(member, f"{prefix}{field.name}.")
         elif field.name != "options":
@@ -207,7 +209,7 @@ def test_manual_lists_exactly_the_keys_of_the_model():
     documented, prefix = set(), ""
     for line in (ROOT / "docs/scenarios.md").read_text().splitlines():
         if line.startswith("#"):
-            table = re.search(r"`\[+([a-z.]+)\]+`", line)
+            table = re.search(r"`\[+([a-z_.]+)\]+`", line)
             prefix = "" if line == "## Top level" else table and f"{table[1]}."
         elif prefix is not None and (key := re.match(r"\| `(\w+)` \|", line)):
             documented.add(prefix + key[1])

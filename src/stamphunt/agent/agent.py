@@ -11,6 +11,7 @@ from stamphunt.agent import protocol
 from stamphunt.agent.metadata_probe import MetadataProbe
 from stamphunt.agent.processes import Process
 from stamphunt.agent.spawner import Spawner
+from stamphunt.agent.stall_probe import StallProbe
 from stamphunt.agent.supervisor import Supervisor
 from stamphunt.faults.executor import FaultExecutor
 from stamphunt.faults.host_config import HostConfig
@@ -36,7 +37,8 @@ async def serve_machine(
     has_services = bool(load_adapter(context.spec.scenario.target.adapter).services)
     executor = FaultExecutor(context, host_config, supervisor, has_services)
     probe = MetadataProbe(context.metadata)
-    _register_handlers(context, supervisor, probe, processes)
+    stall_probe = StallProbe(context.spec.contract.heal_window)
+    _register_handlers(context, supervisor, probe, stall_probe, processes)
 
     async def run_processes() -> None:
         # Undoing a fault that a crash left may start clients, which need the metadata store.
@@ -44,6 +46,10 @@ async def serve_machine(
         await executor.start()
         start_listening(context)
         has_servers = any(item.is_service and item.role == "server" for item in processes.values())
+        if context.index in context.spec.machine_indexes["server"]:
+            stall_probe.watch_scheduler()
+        if has_servers:
+            stall_probe.watch_disk(context.machine_directory, syncs_metadata=not is_cluster)
         monitoring = probe.run() if is_cluster and has_servers else asyncio.Event().wait()
         await asyncio.gather(supervisor.start(processes), monitoring)
 
@@ -60,6 +66,7 @@ async def serve_machine(
             task.result()
         return supervisor.finished.done()
     finally:
+        stall_probe.close()
         for task in tasks:
             task.cancel()
         # A process that hangs in the kernel on a faulted store dies only once the fault is undone.
@@ -72,6 +79,7 @@ def _register_handlers(
     context: NodeContext,
     supervisor: Supervisor,
     probe: MetadataProbe,
+    stall_probe: StallProbe,
     processes: dict[str, Process],
 ) -> None:
     incarnation = secrets.token_hex(8)
@@ -88,6 +96,7 @@ def _register_handlers(
             crashes,
             supervisor.configuration_error,
             supervisor.list_unkillable_processes(),
+            stall_probe.list_stalls(),
         )
 
     register = context.network.register

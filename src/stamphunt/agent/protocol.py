@@ -14,12 +14,22 @@ class Crash(Struct):
     is_down: bool
 
 
+class Stall(Struct):
+    """A time during which the machine's scheduler or disk did not respond."""
+
+    number: int  # counts the stalls of one agent incarnation
+    age_seconds: float  # since its begin
+    seconds: float  # grows in later reports while it lasts
+    resource: str  # "scheduler" or "disk"
+
+
 class AgentReport(Struct):
     # Changes when the agent, and so every process of its machine, restarts. Empty if none runs.
     incarnation: str
     crashes: dict[str, Crash]  # by process name
     configuration_error: str  # the first that a process reported
     unkillable_processes: list[str] = []  # alive after SIGKILL, as in a call on a hung mount
+    stalls: list[Stall] = []  # the recent ones
 
 
 class CpuUsage(Struct):

@@ -1,11 +1,13 @@
 """Rough estimates of what a scenario needs. `journal/scenario-estimates.md` has the constants."""
 
+import math
+
 from msgspec import Struct
 
 from stamphunt.deployment.plan import plan_layout
+from stamphunt.model.fault_settings import count_scheduled_faults
 from stamphunt.model.records import RECORD_SIZE
 from stamphunt.model.scenario import MIB, Contract, Phase, Scenario
-from stamphunt.model.scenario_limits import count_scheduled_faults
 from stamphunt.model.units import format_duration, format_size
 from stamphunt.targets.registry import load_adapter
 
@@ -65,7 +67,8 @@ def compute_estimates(scenario: Scenario, server_count: int, contract: Contract)
         process_count=process_count,
         block_write_count=round(block_writes),
         is_unthrottled=not workload.block_writes_per_second,
-        fault_count=count_scheduled_faults(scenario),
+        fault_count=count_scheduled_faults(scenario.faults, scenario.duration)
+        + _estimate_generated_faults(scenario, server_count, contract),
         memory_bytes=round(_SHARED_MEMORY + process_count * _PROCESS_MEMORY + history_memory),
         history_disk_bytes=round(
             history_bytes + _WRITE_AHEAD_LOG_SIZE * scenario.checker.node_count
@@ -76,6 +79,16 @@ def compute_estimates(scenario: Scenario, server_count: int, contract: Contract)
         seconds_on_one_machine=round(fixed_seconds + disk_seconds),
         seconds_on_cluster=round(fixed_seconds + disk_seconds / server_count),
     )
+
+
+def _estimate_generated_faults(scenario: Scenario, server_count: int, contract: Contract) -> int:
+    if (settings := scenario.fault_generator) is None:
+        return 0
+    parallel_count = max(1, server_count // (contract.replica_count + 1))
+    parallel_count = min(parallel_count, settings.max_parallel_sequences or parallel_count)
+    outage = settings.max_outage or contract.heal_window
+    period = 2 * outage + contract.heal_window + scenario.audit.interval + 1
+    return parallel_count * settings.max_steps * math.ceil(scenario.duration / period)
 
 
 def _estimate_load(scenario: Scenario) -> tuple[float, float]:

@@ -10,9 +10,10 @@ from msgspec import structs
 
 from stamphunt.cli.output import print_json, print_lines, print_message
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.fault_settings import list_first_seconds
 from stamphunt.model.scenario import Contract, Duration, Fraction, Scenario
 from stamphunt.model.scenario_file import convert_scenario, describe_scenario, load_scenario
-from stamphunt.model.scenario_limits import get_first_seconds, validate_scenario
+from stamphunt.model.scenario_limits import validate_scenario
 from stamphunt.model.toml_file import convert_argument, prefix_errors, suggest_name
 
 
@@ -40,9 +41,7 @@ def find_scenario(name: str) -> Path:
 def resolve_scenario(
     name: str, *, seed: int | None = None, duration: str | None = None, bugs: Sequence[str] = ()
 ) -> Scenario:
-    scenario = load_scenario(find_scenario(name), _get_options_type)
-    if seed is not None:
-        scenario = structs.replace(scenario, seed=seed)
+    scenario = load_scenario(find_scenario(name), _get_options_type, seed)
     if duration is not None:
         scenario = _replace_duration(scenario, convert_argument("--duration", duration, Duration))
     if bugs:
@@ -71,7 +70,7 @@ def check_scenario(arguments: Namespace) -> int:
 
     scenario = resolve_scenario(arguments.scenario)
     server_count, contract, warnings = _query_store(scenario)
-    if not scenario.faults:
+    if not scenario.faults and scenario.fault_generator is None:
         warnings.append("the scenario lists no faults")
     with prefix_errors(arguments.scenario):
         validate_scenario(scenario, server_count)
@@ -109,14 +108,10 @@ def _replace_duration(scenario: Scenario, duration: float) -> Scenario:
     if not duration:
         raise ConfigurationError("--duration = 0: expected more than 0 s")
     phases = [phase for phase in scenario.workload.phases if phase.at < duration]
-    faults = [
-        fault
-        for fault in scenario.faults
-        if fault.phase != "load" or get_first_seconds(fault) < duration
-    ]
-    server_faults = [fault for fault in scenario.faults if fault.role == "server"]
-    load_faults = [fault for fault in server_faults if fault.phase == "load"]
-    if load_faults and duration <= (first_seconds := min(map(get_first_seconds, load_faults))):
+    timed = list(zip(scenario.faults, list_first_seconds(scenario.faults), strict=True))
+    faults = [fault for fault, seconds in timed if fault.phase != "load" or seconds < duration]
+    times = [seconds for fault, seconds in timed if (fault.role, fault.phase) == ("server", "load")]
+    if scenario.fault_generator is None and duration <= (first_seconds := min(times, default=0)):
         raise ConfigurationError(
             f"--duration {duration:g}s leaves out every server fault of the load, so that `pass` "
             f"would prove nothing about them; the first begins at {first_seconds:g} s"

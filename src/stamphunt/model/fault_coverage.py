@@ -3,7 +3,7 @@
 from collections import Counter
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, ValidationError, convert
 
 # The victim of a step. "same", "peer" and "last_up" refer to the earlier steps of its sequence.
 Relation = Literal["any", "primary", "same", "peer", "last_up", "all"]
@@ -25,6 +25,16 @@ def describe_sequence_class(steps: SequenceClass) -> str:
     return " > ".join(
         f"{step.action} {step.relation} {step.timing}".removesuffix(" first") for step in steps
     )
+
+
+def parse_sequence_class(text: str) -> SequenceClass:
+    """The inverse of `describe_sequence_class`. Any other text has no steps."""
+    steps = [[*step.split(), "first"] for step in text.split(" > ")]
+    try:
+        fields = [dict(zip(StepClass.__struct_fields__, words, strict=False)) for words in steps]
+        return convert(fields, SequenceClass)
+    except ValidationError:
+        return ()
 
 
 class SequenceCount(Struct, frozen=True):

@@ -18,6 +18,13 @@ EventRole = Role | Literal["metadata", "machine"]
 STALL_ACTION = "stall"
 
 
+class WallClockAnchor(Struct, frozen=True):
+    """The coordinator's wall clock, for display only. It holds until the next anchor."""
+
+    run_seconds: float
+    unix_seconds: float
+
+
 class FaultEvent(Struct, frozen=True, kw_only=True):
     id: str
     action: str  # a FaultAction, "crash", "unreachable", "metadata_outage", "external" or "stall"
@@ -30,11 +37,12 @@ class FaultEvent(Struct, frozen=True, kw_only=True):
     heal_window_seconds: float
     planned: bool = True
     confirmed: bool = False  # the machine reported that the fault was applied
+    skipped: bool = False  # it had nothing to act on, such as no spare server or no stored data
     block_writes: int = 0  # issued to the affected replica sets while it lasted
     error: str = ""  # why applying or undoing it failed, with hook output
     detail: str = ""  # a command's name, the kind of a corruption, or what was stalled
     sequence_id: str = ""  # shared by the events of one generated fault sequence
-    sequence_class: str = ""  # that sequence's steps as text, equal across runs
+    sequence_class: str = ""  # its steps up to this one, as text, equal across runs
 
     def affects_servers(self, servers: Collection[int]) -> bool:
         return self.role == "metadata" or (self.role == "server" and self.index in servers)

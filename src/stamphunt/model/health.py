@@ -13,6 +13,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 from stamphunt.model.fault_event import STALL_ACTION, EventRole, FaultEvent
+from stamphunt.model.fault_settings import DESTRUCTIVE_ACTIONS
 from stamphunt.model.roles import Role
 from stamphunt.model.run import RunSpec
 
@@ -25,7 +26,8 @@ class _NodeFaults:
     def __init__(self) -> None:
         self.event_ids: list[str] = []
         self.last_begin_seconds = -math.inf
-        self._open_ids: set[str] = set()
+        self._damage_end_seconds = -math.inf
+        self._open_actions: dict[str, str] = {}  # by event ID
         # Among faults with equal heal windows, the one that ended last has the latest deadline.
         self.last_end_by_window: dict[float, float] = {}
 
@@ -34,21 +36,28 @@ class _NodeFaults:
             self.event_ids.append(event.id)
             self.last_begin_seconds = max(self.last_begin_seconds, event.begin_seconds)
         if event.end_seconds is None:
-            self._open_ids.add(event.id)
+            self._open_actions[event.id] = event.action
             return
-        self._open_ids.discard(event.id)
+        self._open_actions.pop(event.id, None)
+        if event.action in DESTRUCTIVE_ACTIONS:
+            self._damage_end_seconds = max(self._damage_end_seconds, event.end_seconds)
         previous = self.last_end_by_window.get(event.heal_window_seconds, -math.inf)
         self.last_end_by_window[event.heal_window_seconds] = max(previous, event.end_seconds)
 
     @property
     def is_faulty(self) -> bool:
-        return bool(self._open_ids)
+        return bool(self._open_actions)
 
     @property
     def last_end_seconds(self) -> float:
-        if self._open_ids:
+        if self._open_actions:
             return math.inf
         return max(self.last_end_by_window.values(), default=-math.inf)
+
+    @property
+    def last_damage_end_seconds(self) -> float:
+        is_open = any(action in DESTRUCTIVE_ACTIONS for action in self._open_actions.values())
+        return math.inf if is_open else self._damage_end_seconds
 
 
 class _Intervals:
@@ -223,6 +232,15 @@ class ReplicaSetHealth:
         """Return the members of a replica set whose copy has not been audited since their fault."""
         audit_seconds = self.get_audit_time(servers)
         return [s for s in _make_key(servers) if self.get_last_fault_end([s]) > audit_seconds]
+
+    def get_damaged_servers(self, servers: Collection[int]) -> list[int]:
+        """Return the stale members whose copy a fault may have destroyed or corrupted."""
+        nodes, audit_seconds = self._nodes["server"], self.get_audit_time(servers)
+        return [
+            server
+            for server in self.get_stale_servers(servers)
+            if server in nodes and nodes[server].last_damage_end_seconds > audit_seconds
+        ]
 
     def _select_nodes(self, role: EventRole, indexes: Indexes) -> list[_NodeFaults]:
         nodes = self._nodes[role]

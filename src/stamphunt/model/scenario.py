@@ -1,25 +1,25 @@
 """The resolved scenario: sizes in bytes, durations in seconds. `docs/scenarios.md` has each key."""
 
-from typing import Annotated, Any, Literal
+from typing import Any, Literal
 
-from msgspec import Meta, Struct, field
+from msgspec import Struct, field
 
+from stamphunt.model.fault_settings import (
+    FAULT_ACTIONS,
+    FaultGeneratorSettings,
+)
+from stamphunt.model.fault_settings import FaultAction as FaultAction
+from stamphunt.model.fault_settings import FaultSettings as FaultSettings
 from stamphunt.model.findings import FindingKind
 from stamphunt.model.roles import Role
-
-KIB = 1 << 10
-MIB = 1 << 20
-
-Size = Annotated[int, Meta(ge=0, extra={"unit": "size"})]
-Duration = Annotated[float, Meta(ge=0, extra={"unit": "duration"})]
-Fraction = Annotated[float, Meta(ge=0, le=1)]
+from stamphunt.model.settings import KIB as KIB
+from stamphunt.model.settings import MIB as MIB
+from stamphunt.model.settings import Duration as Duration
+from stamphunt.model.settings import Fraction as Fraction
+from stamphunt.model.settings import Section as Section
+from stamphunt.model.settings import Size as Size
 
 Consistency = Literal["regular", "linearizable"]
-FaultAction = Literal["kill", "pause", "fill_disk", "wipe_disk", "partition", "power_loss"]
-
-
-class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """A table of the scenario file."""
 
 
 class TargetSettings(Section, frozen=True, kw_only=True):
@@ -92,20 +92,6 @@ class WorkloadSettings(Section, frozen=True, kw_only=True):
     phases: list[Phase] = []
 
 
-class FaultSettings(Section, frozen=True, kw_only=True):
-    action: FaultAction = "kill"
-    role: Role = "server"
-    phase: Literal["prefill", "load", "final_audit"] = "load"  # `at` counts from its start
-    at: Duration | None = None
-    every: Duration | None = None
-    nodes: list[int] = []  # empty means `count` random nodes
-    count: int = 1
-    duration: Duration | Literal["forever"] = 4.0
-    heal_window: Duration | None = None
-    direction: Literal["both", "inbound", "outbound"] = "both"  # packets that a partition drops
-    process: Literal["all", "relay", "client", "journal", "judge"] = "all"  # kill and pause
-
-
 class Waiver(Section, frozen=True, kw_only=True):
     kind: FindingKind
     reason: str
@@ -124,7 +110,15 @@ class Scenario(Section, frozen=True, kw_only=True):
     verdict: VerdictSettings = field(default_factory=VerdictSettings)
     workload: WorkloadSettings = field(default_factory=WorkloadSettings)
     faults: list[FaultSettings] = []
+    fault_generator: FaultGeneratorSettings | None = None
     waivers: list[Waiver] = []
+
+    def get_fault_actions(self, role: Role) -> set[FaultAction]:
+        """Return the actions that the tables or the generator may apply to nodes of `role`."""
+        actions = {fault.action for fault in self.faults if fault.role == role}
+        if self.fault_generator is not None and role == "server":
+            actions.update(self.fault_generator.actions or FAULT_ACTIONS)
+        return actions
 
 
 class Contract(Struct, frozen=True, kw_only=True):

@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 from msgspec import structs
 
+from stamphunt.model.randomize import ChoiceGroup, draw_choices, merge_tables
 from stamphunt.model.scenario import Scenario, TargetSettings
 from stamphunt.model.scenario_limits import validate_scenario
 from stamphunt.model.toml_file import InvalidValueError, convert_table, prefix_errors, read_toml
@@ -17,9 +18,22 @@ __all__ = ["convert_scenario", "describe_scenario", "load_scenario", "validate_s
 OptionsTypeGetter = Callable[[str], type[Any]]
 
 
-def load_scenario(path: Path, get_options_type: OptionsTypeGetter) -> Scenario:
+def load_scenario(
+    path: Path, get_options_type: OptionsTypeGetter, seed: int | None = None
+) -> Scenario:
+    """`seed` replaces the file's, also for the draws of its `[[randomize]]` tables."""
     with prefix_errors(path):
-        return convert_scenario(read_toml(path), get_options_type)
+        table = read_toml(path)
+        groups = convert_table(table.pop("randomize", []), list[ChoiceGroup], "randomize")
+        # An invalid choice must not wait for the seed that draws it.
+        for group_index, group in enumerate(groups):
+            for index, choice in enumerate(group.choices):
+                with prefix_errors(f"randomize[{group_index}].choices[{index}]"):
+                    convert_scenario(merge_tables(table, choice), get_options_type)
+        if seed is None:
+            seed = convert_table(table.get("seed", Scenario().seed), int, "seed")
+        scenario = convert_scenario(draw_choices(table, groups, seed), get_options_type)
+        return structs.replace(scenario, seed=seed)
 
 
 def convert_scenario(table: dict[str, Any], get_options_type: OptionsTypeGetter) -> Scenario:

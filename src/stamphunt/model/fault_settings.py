@@ -1,0 +1,231 @@
+"""A scenario's `[[faults]]` and `[fault_generator]` tables, and their limits."""
+
+import math
+from collections.abc import Mapping, Sequence
+from typing import Literal, get_args
+
+from stamphunt.model.roles import Role
+from stamphunt.model.settings import (
+    MAX_SECONDS,
+    Duration,
+    Fraction,
+    Section,
+    check_before_end,
+    check_range,
+)
+from stamphunt.model.toml_file import InvalidValueError
+
+FaultAction = Literal[
+    "kill",
+    "pause",
+    "fill_disk",
+    "wipe_disk",
+    "partition",
+    "power_loss",
+    "corrupt_disk",
+    "slow_disk",
+    "command",
+]
+FaultPhase = Literal["prefill", "load", "final_audit"]
+Direction = Literal["both", "inbound", "outbound"]
+Damage = Literal["flip", "zero", "roll_back", "fail"]
+
+FAULT_ACTIONS: tuple[FaultAction, ...] = get_args(FaultAction)
+DAMAGES: tuple[Damage, ...] = get_args(Damage)
+# These may destroy a server's copies. What a command does is unknown: it may replace the disk.
+DESTRUCTIVE_ACTIONS: tuple[FaultAction, ...] = ("wipe_disk", "corrupt_disk", "command")
+
+MAX_SCHEDULED_FAULTS = 200_000
+MAX_SEQUENCE_STEPS = 4
+MAX_DAMAGED_BYTES = 64 << 20
+
+_PROCESS_ROLES = {"relay": "client", "client": "client", "journal": "checker", "judge": "checker"}
+_KEY_ACTIONS = {
+    "direction": "partition",
+    "name": "command",
+    "delay": "slow_disk",
+    "damage": "corrupt_disk",
+    "file": "corrupt_disk",
+    "block": "corrupt_disk",
+    "block_count": "corrupt_disk",
+}
+
+
+class FaultSettings(Section, frozen=True, kw_only=True):
+    id: str = ""  # what `after_start_of` and `after_end_of` of later tables refer to
+    action: FaultAction = "kill"
+    role: Role = "server"
+    phase: FaultPhase = "load"
+    # `at` counts from when that fault is in effect, or has ended; otherwise from the phase's start.
+    after_start_of: str = ""
+    after_end_of: str = ""
+    at: Duration | None = None
+    every: Duration | None = None
+    nodes: list[int] = []  # empty means `count` random nodes
+    count: int = 1
+    duration: Duration | Literal["forever"] = 4.0
+    heal_window: Duration | None = None
+    direction: Direction = "both"  # packets that a partition drops
+    process: Literal["all", "relay", "client", "journal", "judge"] = "all"  # kill and pause
+    name: str = ""  # of a command
+    delay: Duration = 0.1  # what slow_disk adds to each sync
+    damage: Damage = "flip"
+    file: int | None = None  # with `block`: where the damage starts. None draws it from the seed
+    block: int = 0
+    block_count: int = 1
+    guarded: bool = False  # waits for due audits and for the safety check, like a generated fault
+    sequence_id: str = ""  # these two are copied to the fault's events
+    sequence_class: str = ""
+
+    @property
+    def predecessor_id(self) -> str:
+        return self.after_start_of or self.after_end_of
+
+    @property
+    def node_count(self) -> int:
+        return len(self.nodes) or self.count
+
+
+class FaultGeneratorSettings(Section, frozen=True, kw_only=True):
+    actions: list[FaultAction] | None = None  # None: all that the set-up can carry out
+    commands: list[str] | None = None  # None: all of the adapter and the hooks
+    omitted_action_fraction: Fraction = 0.0  # each seed leaves out this share of the actions
+    max_outage: Duration | None = None  # None: the contract's heal_window
+    wipe_heal_window: Duration | None = None  # None: the contract's heal_window
+    max_steps: int = MAX_SEQUENCE_STEPS
+    max_parallel_sequences: int | None = None
+    prefer_uncovered: bool = True
+
+
+def list_first_seconds(faults: Sequence[FaultSettings]) -> list[float]:
+    """Return when each fault first begins in its phase, if applying and undoing take no time."""
+    times: list[float] = []
+    indexes: dict[str, int] = {}
+    for index, fault in enumerate(faults):
+        seconds = fault.at if fault.at is not None else fault.every or 0.0
+        if fault.predecessor_id:
+            seconds += times[indexes[fault.predecessor_id]]
+        if fault.after_end_of:
+            duration = faults[indexes[fault.after_end_of]].duration
+            seconds += math.inf if duration == "forever" else duration
+        times.append(seconds)
+        indexes[fault.id] = index
+    return times
+
+
+def count_due_faults(faults: Sequence[FaultSettings], phase_seconds: Mapping[str, float]) -> int:
+    """Count one per node and repetition that begins before the end of its phase."""
+    count = 0
+    for fault, first_seconds in zip(faults, list_first_seconds(faults), strict=True):
+        if (seconds := phase_seconds.get(fault.phase, 0.0) - first_seconds) > 0:
+            count += fault.node_count * (math.ceil(seconds / fault.every) if fault.every else 1)
+    return count
+
+
+def count_scheduled_faults(faults: Sequence[FaultSettings], load_duration: float) -> int:
+    """Every phase is assumed to last as long as the load."""
+    return count_due_faults(faults, dict.fromkeys(get_args(FaultPhase), load_duration))
+
+
+def validate_faults(
+    faults: Sequence[FaultSettings], load_duration: float, node_counts: Mapping[Role, int | None]
+) -> None:
+    """Raise InvalidValueError. A node count of None is not known yet."""
+    earlier: dict[str, FaultSettings] = {}
+    for index, fault in enumerate(faults):
+        key = f"faults[{index}]"
+        _check_times(key, fault)
+        _check_references(key, fault, earlier)
+        _check_nodes(key, fault, node_counts[fault.role])
+        _check_action_keys(key, fault)
+        earlier[fault.id] = fault
+    for index, seconds in enumerate(list_first_seconds(faults)):
+        if faults[index].phase == "load":
+            name = "every" if faults[index].at is None and faults[index].every else "at"
+            check_before_end(f"faults[{index}].{name}", seconds, load_duration)
+    scheduled_count = count_scheduled_faults(faults, load_duration)
+    check_range("the number of scheduled faults", scheduled_count, 0, MAX_SCHEDULED_FAULTS)
+
+
+def validate_fault_generator(settings: FaultGeneratorSettings) -> None:
+    if settings.actions == []:
+        raise InvalidValueError("fault_generator.actions", [], "expected at least one action")
+    for name, minimum, maximum, unit in (
+        ("max_outage", 0.01, MAX_SECONDS, " s"),
+        ("wipe_heal_window", 0, MAX_SECONDS, " s"),
+        ("max_steps", 1, MAX_SEQUENCE_STEPS, ""),
+        ("max_parallel_sequences", 1, math.inf, ""),
+    ):
+        check_range(f"fault_generator.{name}", getattr(settings, name), minimum, maximum, unit)
+
+
+def _check_times(key: str, fault: FaultSettings) -> None:
+    if fault.at is None and fault.every is None and not fault.predecessor_id:
+        raise InvalidValueError(f"{key}.action", fault.action, "the fault needs `at` or `every`")
+    check_range(f"{key}.at", fault.at, 0, MAX_SECONDS, " s")
+    check_range(f"{key}.every", fault.every, 0.1, MAX_SECONDS, " s")
+    check_range(f"{key}.heal_window", fault.heal_window, 0, MAX_SECONDS, " s")
+    if fault.duration != "forever":
+        check_range(f"{key}.duration", fault.duration, 0, MAX_SECONDS, " s")
+    elif fault.role == "coordinator":
+        raise InvalidValueError(
+            f"{key}.duration", fault.duration, "a run cannot end without its coordinator"
+        )
+
+
+def _check_references(key: str, fault: FaultSettings, earlier: Mapping[str, FaultSettings]) -> None:
+    if fault.id and fault.id in earlier:
+        raise InvalidValueError(f"{key}.id", fault.id, "an earlier fault has the same id")
+    if not fault.predecessor_id:
+        return
+    predecessor = earlier.get(fault.predecessor_id)
+    if fault.after_start_of and fault.after_end_of:
+        problem = "conflicts with after_end_of"
+    elif predecessor is None or predecessor.phase != fault.phase:
+        problem = f'no earlier fault with phase = "{fault.phase}" has this id'
+    elif fault.every or predecessor.every:
+        problem = "neither of the two faults may have `every`"
+    elif fault.after_end_of and predecessor.duration == "forever":
+        problem = "that fault never ends"
+    else:
+        return
+    name = "after_start_of" if fault.after_start_of else "after_end_of"
+    raise InvalidValueError(f"{key}.{name}", fault.predecessor_id, problem)
+
+
+def _check_nodes(key: str, fault: FaultSettings, node_count: int | None) -> None:
+    limit = math.inf if node_count is None else node_count
+    scope = "" if node_count is None else f"; the run has {node_count} {fault.role} nodes"
+    if len(set(fault.nodes)) < len(fault.nodes) or not all(0 <= i < limit for i in fault.nodes):
+        raise InvalidValueError(
+            f"{key}.nodes", fault.nodes, f"expected distinct node indexes from 0{scope}"
+        )
+    if fault.nodes and fault.count not in (1, len(fault.nodes)):
+        raise InvalidValueError(
+            f"{key}.count", fault.count, f"conflicts with nodes = {fault.nodes}"
+        )
+    if not 1 <= fault.count <= limit:
+        raise InvalidValueError(f"{key}.count", fault.count, f"expected 1 or more nodes{scope}")
+
+
+def _check_action_keys(key: str, fault: FaultSettings) -> None:
+    defaults = FaultSettings()
+    for name, action in _KEY_ACTIONS.items():
+        if (value := getattr(fault, name)) != getattr(defaults, name) and fault.action != action:
+            raise InvalidValueError(f"{key}.{name}", value, f'needs action = "{action}"')
+    role = _PROCESS_ROLES.get(fault.process)
+    if role and (fault.role != role or fault.action not in ("kill", "pause")):
+        raise InvalidValueError(
+            f"{key}.process", fault.process, f'needs role = "{role}", and "kill" or "pause"'
+        )
+    if fault.action == "command" and not fault.name:
+        raise InvalidValueError(f"{key}.action", fault.action, "the fault needs a `name`")
+    if fault.action == "corrupt_disk" and fault.role != "server":
+        raise InvalidValueError(f"{key}.action", fault.action, 'needs role = "server"')
+    if fault.action == "slow_disk" and fault.role not in ("server", "checker"):
+        raise InvalidValueError(f"{key}.action", fault.action, 'needs role = "server" or "checker"')
+    if fault.guarded and (fault.role != "server" or not fault.nodes):
+        raise InvalidValueError(f"{key}.guarded", True, 'needs role = "server" and `nodes`')
+    if fault.block and fault.file is None:
+        raise InvalidValueError(f"{key}.block", fault.block, "needs `file`")
+    check_range(f"{key}.delay", fault.delay, 0.001, 3600, " s")
