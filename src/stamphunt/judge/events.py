@@ -8,8 +8,9 @@ import zstandard
 from msgspec import msgpack
 
 from stamphunt.judge.content_store import ContentStore
-from stamphunt.judge.protocol import Event, RangeFile
-from stamphunt.judge.results import Note
+from stamphunt.judge.failure_guard import FailureGuard
+from stamphunt.judge.protocol import RangeFile
+from stamphunt.judge.results import ContentChange, Event, Note
 
 _FILE_BYTES = 2 << 20
 _DECODER = msgpack.Decoder(list[Event])
@@ -18,10 +19,12 @@ _DECODER = msgpack.Decoder(list[Event])
 def _estimate_size(event: Event) -> int:
     if isinstance(event, Note):
         return 64 + len(event.data)
+    if isinstance(event, ContentChange):
+        return 64
     return 64 + 9 * len(event.expected) + len(event.found_bytes or b"")
 
 
-class EventLog:
+class EventLog(FailureGuard):
     def __init__(self, store: ContentStore, files: Sequence[RangeFile] = ()) -> None:
         """`files` is a result of `write_files`."""
         self._store = store

@@ -2,14 +2,12 @@
 
 from msgspec import Struct
 
-from stamphunt.judge.results import BlockStates, JudgeCounts, Note, Violation
+from stamphunt.judge.results import BlockStates, Event, JudgeCounts
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.explanation import BlockExplanation
 from stamphunt.model.findings import Operation
 from stamphunt.model.run import FORMAT_VERSION
 from stamphunt.transport.method import Method, RemoteError
-
-Event = Violation | Note
 
 
 class JudgeUnavailableError(RemoteError):

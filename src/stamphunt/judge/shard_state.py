@@ -7,7 +7,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import Any, NoReturn, cast
 
 import numpy as np
 
@@ -30,31 +30,12 @@ _MAX_SLICE_BLOCKS = 8192
 # The judge need not wait while the index writes a run, which takes as long as judging this many.
 _MAX_UNINDEXED_RECORDS = 1 << 19
 
-_Method = TypeVar("_Method", bound=Callable[..., object])
-
-
-def _guard_method(method: _Method) -> _Method:
-    def call_method(judge: "GuardedJudge", *arguments: object, **keywords: object) -> object:
-        if judge.failure is None:
-            try:
-                return method(judge, *arguments, **keywords)
-            except OSError as error:
-                judge.failure = error
-        raise JudgeUnavailableError(repr(judge.failure)) from judge.failure
-
-    return cast(_Method, call_method)
-
 
 class GuardedJudge(Judge):
-    """An OSError leaves a judge inconsistent, whoever called it. It then refuses every call."""
+    """After a failure, it sends each caller to another judge."""
 
-    failure: OSError | None = None
-
-    apply = _guard_method(Judge.apply)
-    skip_gap = _guard_method(Judge.skip_gap)
-    get_block_states = _guard_method(Judge.get_block_states)
-    scan = _guard_method(Judge.scan)
-    write_checkpoint = _guard_method(Judge.write_checkpoint)
+    def _raise_failure(self, error: BaseException) -> NoReturn:
+        raise JudgeUnavailableError(repr(error)) from error
 
 
 def restore_judge(
@@ -195,13 +176,14 @@ class ShardState:
         self._index_thread.submit(self.index.close)
         await asyncio.to_thread(self._index_thread.shutdown)
         await asyncio.to_thread(self._merge_thread.shutdown)
+        self.judge.close()
 
     def _apply_slice(self, records: RecordArray) -> None:
         events = self.judge.apply(records)
         try:
             self.events.append(events)
         except OSError as error:
-            self.judge.failure = error  # its position is past events that were not kept
+            self.judge.record_failure(error)  # its position is past events that were not kept
             raise
 
     def _run_lookup(self, function: Callable[..., Any], *arguments: object) -> asyncio.Future[Any]:
