@@ -146,6 +146,11 @@ class MachineMonitor:
             self.errors.pop(index, None)
             previous = self._reports.get(index) or AgentReport(report.incarnation, {}, "")
             self._reports[index] = report
+            for stall in report.stalls:
+                stall_id = f"{report.incarnation}-{stall.number}"
+                self._timeline.record_stall(
+                    index, stall_id, stall.age_seconds, stall.seconds, stall.resource
+                )
             affected: set[_Node] = set()
             if previous.incarnation != report.incarnation or not report.incarnation:
                 affected |= self._nodes[index]
