@@ -214,6 +214,10 @@ class Target(ABC):
         """Return the server that leads the replica set `servers`, to aim a fault at it."""
         return None
 
+    async def is_healed(self, servers: Sequence[int]) -> bool | None:
+        """Return whether the store considers that replica set in sync. It only times faults."""
+        return None
+
     @classmethod
     def get_command_names(cls, scenario: Scenario) -> list[str]:
         """Name the `command` faults that the adapter carries out itself, without a hook."""
