@@ -20,6 +20,7 @@ VERIFY_DIRECTORY = "verify"
 LOGS_DIRECTORY = "logs"
 NODES_DIRECTORY = "nodes"
 FAULTS_DIRECTORY = "faults"
+SPOOLS_DIRECTORY = "spools"
 
 
 def get_log_path(machine_directory: Path, node_name: str) -> Path:
@@ -28,3 +29,8 @@ def get_log_path(machine_directory: Path, node_name: str) -> Path:
 
 def get_node_directory(machine_directory: Path, node_name: str) -> Path:
     return machine_directory / NODES_DIRECTORY / node_name
+
+
+def get_spool_directory(machine_directory: Path, host_index: int) -> Path:
+    """It is outside the node's directory, because a disk fault must not roll a spool back."""
+    return machine_directory / SPOOLS_DIRECTORY / str(host_index)
