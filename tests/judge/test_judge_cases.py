@@ -7,7 +7,7 @@ from stamphunt.judge.judge import Judge
 from stamphunt.judge.results import UNFENCED_UNKNOWN, WRITE_OPEN, JudgeCounts, Note
 from stamphunt.model.content import PREFILL_STAMP, make_stamp
 from stamphunt.model.findings import FindingKind
-from stamphunt.model.records import RecordKind
+from stamphunt.model.records import FLAG_CALL_RETURNED, RecordKind
 from stamphunt.stamp.blocks import generate_block
 from tests.support.judge_histories import LAYOUT, MODELS, History, get_legal_stamps
 
@@ -288,3 +288,77 @@ def test_counts_are_per_block(history):
         reads_failed=5,
         writes_overwritten_unread=2,
     )
+
+
+@each_model
+@pytest.mark.parametrize("outcomes", [(), (UNKNOWN,), (UNKNOWN, FENCED)])
+@pytest.mark.parametrize("is_read_first", [False, True])
+def test_write_that_was_not_issued_must_not_be_read(history, consistency, outcomes, is_read_first):
+    old, cancelled = history.write(ACKNOWLEDGED), history.write(*outcomes)
+    history.read(cancelled if is_read_first else old)
+    history.append(RecordKind.WRITE_NOT_ISSUED, cancelled)
+    if not is_read_first:
+        judge, violations = history.judge(consistency)
+        assert (violations, get_legal_stamps(judge)) == ([], [old])
+        assert judge.counts == JudgeCounts(writes_acknowledged=1, reads_judged=1)
+    history.read(cancelled)
+    assert history.get_kinds(consistency) == [FindingKind.FOREIGN_BLOCK]
+
+
+@each_model
+def test_stamp_is_retired_on_request_only_in_a_settled_block(history, consistency):
+    first, second = history.write(), history.write(ACKNOWLEDGED)
+    assert not history.judge(consistency)[0].retire_stamp(0, first)
+    history.append(ACKNOWLEDGED, first)
+    judge, _ = history.judge(consistency)
+    assert [judge.retire_stamp(0, stamp) for stamp in (first, second)] == [True, False]
+    judge.check_invariants()
+    states = judge.scan(np.array([0]), np.array([1]), judge.position)
+    assert states.stamps.tolist() == [second]
+    history.begin_read()
+    assert not history.judge(consistency)[0].retire_stamp(0, first)
+
+
+@pytest.mark.parametrize(
+    ("offset", "kind"), [(512, FindingKind.TORN_BLOCK), (700, FindingKind.CORRUPT_BLOCK)]
+)
+def test_mix_must_not_outlast_the_call_of_an_unknown_write(history, offset, kind):
+    old, new = history.write(ACKNOWLEDGED), history.write(UNKNOWN)
+    mix = mix_blocks(new, old, offset)
+    history.read(mix)
+    history.read(mix)  # the call has timed out, but is still running
+    overlapping_read = history.begin_read()
+    history.append(UNKNOWN, new, flags=FLAG_CALL_RETURNED)
+    history.end_read(overlapping_read, mix)
+    for read in [history.begin_read(), history.begin_read()]:  # the write may be landing now
+        history.end_read(read, mix)
+    assert history.get_kinds("regular") == []
+
+    history.read(mix, has_payload=False)
+    _, (violation,) = history.judge("regular")
+    assert (violation.kind, violation.found_bytes, violation.expected) == (kind, mix, [old, new])
+
+
+@pytest.mark.parametrize("outcomes", [(), (UNKNOWN,)])
+def test_running_call_of_another_write_excuses_a_repeated_mix(history, outcomes):
+    old, new = history.write(ACKNOWLEDGED), history.write()
+    history.append(UNKNOWN, new, flags=FLAG_CALL_RETURNED)
+    history.write(*outcomes)
+    for _ in range(3):
+        history.read(mix_blocks(new, old, 512))
+    assert history.get_kinds("regular") == []
+
+
+def test_changing_content_is_an_event_only_after_the_write_fence(history):
+    old, new = history.write(ACKNOWLEDGED), history.write(UNKNOWN)
+    for content in (new, old, new):
+        history.read(content)
+    history.append(FENCED, new)
+    for content in (old, old, new, new, old):
+        history.read(content)
+    events = Judge(LAYOUT, "regular", None).apply(history.get_records())
+    assert [
+        (item.previous_content, item.content, item.is_unacknowledged, item.first_begin)
+        for item in events
+    ] == [(old, new, True, 13), (new, old, False, 17)]
+    assert [item.changed_position for item in events] == [10, 10]

@@ -23,7 +23,9 @@ def test_sorted_index_equals_a_dictionary(seed, has_executor, tmp_path, monkeypa
     monkeypatch.setattr(sorted_index, "MAX_UNSAVED_ROWS", 100)
     rng, key_limit = random.Random(seed), 6000
     index, expected = sorted_index.SortedIndex(IndexDirectory(tmp_path), 3), {}
-    index.executor = ThreadPoolExecutor(1) if has_executor else None
+    executor = ThreadPoolExecutor(1)
+    if has_executor:
+        index.set_executor(executor)
     for generation in range(80):
         keys = sorted(rng.sample(range(key_limit), rng.choice([1, 30, 400])))
         for key in keys:
@@ -32,7 +34,7 @@ def test_sorted_index_equals_a_dictionary(seed, has_executor, tmp_path, monkeypa
         index.add_rows(np.array([row for key in keys for row in expected[key]]))
         for _ in range(rng.randrange(30)):
             if has_executor:
-                index.executor.submit(int).result()  # only the last step overlaps the searches
+                executor.submit(int).result()  # only the last step overlaps the searches
             index.advance_merge()
 
         keys = sorted(rng.sample(range(key_limit), rng.choice([1, 500])))
@@ -63,10 +65,11 @@ def test_error_of_a_merge_step_on_an_executor_reaches_the_caller(tmp_path):
     for start in range(sorted_index.MERGE_FAN_IN):
         index.add_rows((start * 30_000 + np.arange(30_000)).reshape(-1, 3))
     shutil.rmtree(tmp_path / "index")
-    with ThreadPoolExecutor(1) as index.executor, pytest.raises(FileNotFoundError):
+    with ThreadPoolExecutor(1) as executor, pytest.raises(FileNotFoundError):
+        index.set_executor(executor)
         for _ in range(10):
             index.advance_merge()
-            index.executor.submit(int).result()
+            executor.submit(int).result()
 
 
 def write_blocks(judge, history, start, count):

@@ -9,7 +9,7 @@ import pytest
 
 from stamphunt.judge.block_index import outcomes, sorted_index
 from stamphunt.judge.judge import Judge
-from stamphunt.judge.results import UNFENCED_UNKNOWN, WRITE_OPEN
+from stamphunt.judge.results import UNFENCED_UNKNOWN, WRITE_OPEN, Violation
 from stamphunt.model.findings import FindingKind
 from stamphunt.model.records import RECORD_DTYPE, RecordKind
 from tests.support.judge_histories import LAYOUT, MODELS, RandomHistory, SimulatedStore
@@ -35,7 +35,10 @@ def compare_with_oracle(history, consistency):
         _, content, operation, _, _, kind, _ = row
         read_begin = oracle.open_reads.get(operation)
         running_writes = oracle.get_running_writes()
-        violations = judge.apply(records[position : position + 1])
+        events = judge.apply(records[position : position + 1])
+        violations = [event for event in events if isinstance(event, Violation)]
+        assert events == violations or consistency == "regular"
+        judge.check_invariants()
         if not oracle.apply_row(position, row):
             assert violations == []
         elif kind != RecordKind.READ_RESULT:
@@ -97,6 +100,7 @@ def test_correct_store_has_no_violation(consistency, shows_unacknowledged):
         )
         judge, violations = history.judge(consistency)
         assert violations == [], f"seed={seed}"
+        judge.check_invariants()
         assert judge.counts.reads_judged > 50
         if shows_unacknowledged and seed == 10:
             assert FindingKind.REVERTED_WRITE in history.get_kinds("linearizable")
@@ -133,6 +137,7 @@ def test_chunks_evictions_and_checkpoints_change_nothing(consistency, tmp_path, 
         while judge.position < len(records):
             end = judge.position + rng.choice([0, 1, 1, 2, 5, 20])
             events += judge.apply(records[judge.position : end])
+            judge.check_invariants()
             if rng.random() < 0.1:
                 describe_judge(judge, block_count)
             if rng.random() < 0.05:
@@ -160,3 +165,19 @@ def test_resent_records_change_nothing(consistency):
         assert events == expected_judge.apply(np.array(padded_rows, RECORD_DTYPE))
         assert describe_judge(judge, 3) == describe_judge(expected_judge, 3)
         assert not judge.history_lost
+
+
+@pytest.mark.parametrize("consistency", MODELS)
+def test_only_the_order_of_positions_matters(consistency):
+    for seed in range(20 * SEED_FACTOR):
+        records = generate_history(seed, 600, 3, error_rate=0.2).get_records()
+        positions = np.random.default_rng(seed).integers(1, 10**12, len(records)).cumsum()
+        judge, expected_judge = (Judge(LAYOUT, consistency, None) for _ in range(2))
+        events = judge.apply(records[:100], positions[:100])
+        events += judge.apply(records[100:], positions[100:])
+        assert [(event.position, event.content) for event in events] == [
+            (positions[event.position], event.content) for event in expected_judge.apply(records)
+        ]
+        assert (judge.position, judge.counts) == (positions[-1] + 1, expected_judge.counts)
+        with pytest.raises(ValueError, match="strictly ascending"):
+            judge.apply(records[-1:], positions[-1:])

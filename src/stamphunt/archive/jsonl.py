@@ -126,7 +126,8 @@ class _HistoryChecker:
         start = self._judge.position
         by_kind: dict[FindingKind, list[Violation]] = defaultdict(list)
         for violation in self._judge.apply(records):
-            assert isinstance(violation, Violation)
+            if not isinstance(violation, Violation):
+                continue  # a file has no heal window, after which content must stop changing
             if violation.content < 0:
                 defect = Defect(events[sources[violation.position - start], parser.DEFECT])
                 violation.kind = DEFECT_KINDS[defect]

@@ -136,7 +136,7 @@ class FindingCollector:
             for event in batch.events:
                 if isinstance(event, Violation):
                     violations.append(event)
-                else:  # usually our own, but a dead coordinator's note may be committed late
+                elif isinstance(event, Note):  # a dead coordinator's note may be committed late
                     self._apply_note(shard, decode_note(event.data))
             deadline = start + _MAX_BACKLOG_SECONDS - backlog_seconds
             await self._handle_violations(shard, violations, deadline)

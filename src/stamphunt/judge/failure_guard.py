@@ -17,18 +17,18 @@ class FailureGuard:
     This covers every public method, also one that is added later. The exception is `close`.
     """
 
-    failure: BaseException | None = None
+    failure: Exception | None = None
 
     def __init_subclass__(cls) -> None:
         for name, member in list(vars(cls).items()):
             if inspect.isfunction(member) and not name.startswith("_") and name != "close":
                 setattr(cls, name, _guard_method(member))
 
-    def record_failure(self, error: BaseException) -> None:
+    def record_failure(self, error: Exception) -> None:
         """Refuse all later calls."""
         self.failure = self.failure or error
 
-    def _raise_failure(self, error: BaseException) -> NoReturn:
+    def _raise_failure(self, error: Exception) -> NoReturn:
         raise error
 
 
@@ -39,7 +39,7 @@ def _guard_method(method: Callable[..., object]) -> Callable[..., object]:
             guard._raise_failure(guard.failure)
         try:
             return method(guard, *arguments, **keywords)
-        except BaseException as error:
+        except Exception as error:
             guard.record_failure(error)
             guard._raise_failure(guard.failure or error)
 

@@ -50,6 +50,11 @@ def subroutine(function: Function) -> Function:
     return cast(Function, decorate(function))
 
 
+def checking_subroutine(function: Function) -> Function:
+    """Like `subroutine`, for a function that raises exceptions. It is not inlined."""
+    return cast(Function, cast(Any, register_jitable)(no_cfunc_wrapper=True)(function))
+
+
 @_intrinsic
 def get_words(_context: Any, array: Any) -> Any:
     """Return a pointer to the data of a contiguous int64 array, which must outlive it."""

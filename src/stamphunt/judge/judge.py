@@ -1,7 +1,7 @@
 """The judge: a deterministic function of one shard's log. See docs/internals/judge.md.
 
 Its results do not depend on how the log is divided into chunks, on the cache size, on queries,
-or on checkpoints. After an OSError the judge is unusable: create or restore another one.
+or on checkpoints. After any exception the judge refuses all calls: create or restore another one.
 """
 
 from collections.abc import Sequence
@@ -11,18 +11,20 @@ from pathlib import Path
 import numpy as np
 
 from stamphunt.judge.block_index.files import CorruptFileError
+from stamphunt.judge.failure_guard import FailureGuard
 from stamphunt.judge.results import (
     BlockStates,
+    Event,
     JudgeCounts,
     Note,
     Violation,
     concatenate_states,
 )
-from stamphunt.judge.rule import batch, cache, checkpoint, dispatch, prefill, versions
+from stamphunt.judge.rule import batch, cache, checkpoint, dispatch, invariants, prefill, versions
 from stamphunt.judge.rule import heap as h
 from stamphunt.judge.rule.classifier import Classifier, Subject
 from stamphunt.judge.rule.state import JudgeState
-from stamphunt.model.arrays import Int64Array, RecordArray
+from stamphunt.model.arrays import BoolArray, Int64Array, RecordArray
 from stamphunt.model.content import PREFILL_STAMP
 from stamphunt.model.layout import Layout
 from stamphunt.model.records import (
@@ -37,12 +39,11 @@ from stamphunt.model.scenario import Consistency
 
 DEFAULT_CACHE_BLOCKS = 1 << 20
 DEFAULT_SCAN_LIMIT = 1 << 20
+POSITION_LIMIT = 1 << 63 - cache.FLAG_BITS  # an index row has a position and flags in one word
 _BATCH_SIZE = 1 << 14  # records, and blocks of a query
 
-Event = Violation | Note
 
-
-class Judge:
+class Judge(FailureGuard):
     def __init__(
         self,
         layout: Layout,
@@ -85,6 +86,7 @@ class Judge:
         judge._held_records = np.frombuffer(progress.held_records, RECORD_DTYPE)
         judge._classifier.mixed_count = progress.mixed_count
         judge._classifier.mixed_bytes = progress.mixed_bytes
+        judge.check_invariants()
         return judge
 
     @property
@@ -98,25 +100,61 @@ class Judge:
         return counts
 
     def set_merge_executor(self, executor: Executor) -> None:
-        """Merge the block index's large runs there, so that no call has to wait for a step."""
-        self._state.blocks.executor = executor
+        """Save and merge large runs on its one thread, so that calls do not wait for the disk."""
+        self._state.set_executor(executor)
 
-    def apply(self, records: RecordArray) -> list[Event]:
-        """Apply the records at `position`. A record takes effect once its payload is complete."""
-        position = self.position - len(self._held_records)
-        if len(self._held_records):
-            records = np.concatenate((self._held_records, records))
+    def apply(self, records: RecordArray, positions: Int64Array | None = None) -> list[Event]:
+        """Apply the records at `positions`, which ascend strictly. Payloads must be complete.
+
+        Without `positions`, the records are numbered from `position` on, and a record takes effect
+        once a call has completed its payload.
+        """
+        if positions is None:
+            start = self.position - len(self._held_records)
+            if len(self._held_records):
+                records = np.concatenate((self._held_records, records))
+            positions = np.arange(start, start + len(records))
+            end = _find_complete_end(records)
+        else:
+            positions, end = np.require(positions, np.int64, ["C", "A", "W"]), len(records)
+            _check_positions(positions, len(records), self.position)
         records = np.require(records, RECORD_DTYPE, ["C", "A"])
-        end = _find_complete_end(records)
         events: list[Event] = []
-        start = 0
-        while start < end:
-            start += self._apply_batch(records[start:end], position + start, events)
+        index = 0
+        while index < end:
+            index += self._apply_batch(records[index:end], positions[index:end], events)
             self._state.flush_tombstones()
             self._state.compact_indexes()
         self._held_records = records[end:].copy()
-        self.position = position + len(records)
+        if len(records):
+            self.position = positions.item(-1) + 1
         return events
+
+    def advance_position(self, position: int) -> None:
+        """State that no further record precedes `position`. A smaller one has no effect."""
+        self.position = max(self.position, position)
+
+    def admit_violation(self, violation: Violation) -> bool:
+        """Record a violation that was found elsewhere, and return whether it is new."""
+        return self._classifier.admit_finding(violation.address, violation.kind, violation.content)
+
+    def select_prefilled(self, addresses: Int64Array) -> BoolArray:
+        """Mark the blocks whose prefill is acknowledged."""
+        return self._state.prefill_acknowledged.contains(addresses)
+
+    def retire_stamp(self, address: int, stamp: int) -> bool:
+        """Make `stamp` illegal for the block from `position` on.
+
+        Return False, with no change, if its write can still land, the block has an open read, or
+        the block has no other version.
+        """
+        state, slots = self._state, np.empty(1, np.int64)
+        state.load_blocks(np.array([address]), slots)
+        state.reserve_nodes(1, 1)
+        state.heap[h.NOW] = self.position
+        is_retired = cache.retire_stamp(state.heap, state.slots, state.dirty, slots.item(), stamp)
+        state.flush_tombstones()
+        return is_retired
 
     def skip_gap(self, resume_position: int) -> None:
         """Continue after records that are lost. No ordering violation is reported afterwards."""
@@ -129,7 +167,7 @@ class Judge:
         # The outcomes of open operations may be in the gap.
         for writer in self.get_unsettled_writers().tolist():
             record = make_control_record(RecordKind.WRITER_CLOSED, content=writer)
-            self._apply_batch(record, self.position, [])
+            self._apply_batch(record, np.array([self.position]), [])
         self.position = resume_position
 
     def get_block_states(self, addresses: Int64Array) -> BlockStates:
@@ -181,8 +219,18 @@ class Judge:
         nodes = nodes[heap[nodes + h.LAST_SEQUENCE] | heap[nodes + h.LAST_NUMBER] != 0]
         return heap[nodes + h.KEY], heap[nodes + h.LAST_SEQUENCE]
 
+    def check_invariants(self) -> None:
+        """Raise InvariantError if the state in memory is inconsistent."""
+        invariants.check_invariants(self._state.heap, self._state.slots, self._state.dirty)
+
+    def close(self) -> None:
+        """Unmap the files and free the cache now, whatever still refers to the judge."""
+        self.record_failure(OSError("the judge is closed"))
+        self._state.close()
+
     def write_checkpoint(self) -> list[Path]:
         """Return immutable files that stay valid until the next call. The last is the manifest."""
+        self.check_invariants()
         progress = checkpoint.Progress(
             layout=self.layout,
             consistency=self.consistency,
@@ -193,21 +241,21 @@ class Judge:
         )
         return checkpoint.write_checkpoint(self._state, progress)
 
-    def _apply_batch(self, records: RecordArray, position: int, events: list[Event]) -> int:
+    def _apply_batch(self, records: RecordArray, positions: Int64Array, events: list[Event]) -> int:
         """Apply a prefix of `records`, and return its length."""
         state = self._state
         words = batch.view_words(records[:_BATCH_SIZE])
         record_count, block_count = batch.collect_blocks(words, self._batch)
         if record_count == 0:
             record_count = prefill.count_leading_prefills(records[:_BATCH_SIZE])
-            self._apply_prefills(records[:record_count], position, events)
+            self._apply_prefills(records[:record_count], positions, events)
             return record_count
         state.load_blocks(self._batch[batch.ADDRESSES :][:block_count], self._batch[batch.SLOTS :])
         state.reserve_nodes(record_count, block_count)
         words = words[:record_count]
         cursor = np.zeros(dispatch.CURSOR_SIZE, np.int64)
         while reason := dispatch.apply_records(
-            state.heap, state.slots, state.dirty, words, self._batch, position, cursor
+            state.heap, state.slots, state.dirty, words, self._batch, positions, cursor
         ):
             event = self._handle_stop(reason, records, cursor)
             if event is not None:
@@ -225,13 +273,14 @@ class Judge:
         subject = Subject(cursor.item(dispatch.STOPPED_BLOCK), address, operation, content)
         if reason == dispatch.ILLEGAL_READ:
             return self._classifier.classify_illegal_read(subject)
+        if reason == dispatch.CHANGED_READ:
+            return self._classifier.apply_changed_read(subject)
         if reason == dispatch.INVALID_READ:
             data = _get_payload(records, index) if flags & FLAG_HAS_PAYLOAD else None
             is_whole = data is not None and len(data) == self.layout.block_size
             return self._classifier.classify_invalid_read(subject, data if is_whole else None)
         if reason == dispatch.ILLEGAL_OUTCOME:
-            is_refusal = kind == RecordKind.WRITE_REFUSED
-            return self._classifier.classify_illegal_outcome(subject, is_refusal)
+            return self._classifier.classify_illegal_outcome(subject, RecordKind(kind))
         tombstone = state.outcomes.find_tombstone(address, operation)
         if tombstone is not None and tombstone.flags & h.OUTCOME_MASK == h.UNKNOWN:
             row = np.array((address, operation, *tombstone))
@@ -239,12 +288,14 @@ class Judge:
             cursor[dispatch.IS_HANDLED] = 0
         return None
 
-    def _apply_prefills(self, records: RecordArray, position: int, events: list[Event]) -> None:
+    def _apply_prefills(
+        self, records: RecordArray, positions: Int64Array, events: list[Event]
+    ) -> None:
         state = self._state
         used = prefill.find_used_blocks(state, records)
         if len(used) and len(records) > 1:
             for index in range(len(records)):
-                self._apply_prefills(records[index : index + 1], position + index, events)
+                self._apply_prefills(records[index : index + 1], positions[index:], events)
             return
         # For a block that is already in use, the prefill is an ordinary write.
         steps = [(RecordKind.WRITE_INTENT, state.prefill_begun)]
@@ -253,8 +304,17 @@ class Judge:
         for kind, extents in steps:
             for address in used[~extents.contains(used)].tolist():
                 record = np.array([(address, 0, PREFILL_STAMP, 0, 1, kind, 0)], RECORD_DTYPE)
-                self._apply_batch(record, position, events)
+                self._apply_batch(record, positions, events)
         prefill.add_extents(state, records)
+
+
+def _check_positions(positions: Int64Array, record_count: int, minimum: int) -> None:
+    steps = np.diff(positions, prepend=minimum - 1, append=POSITION_LIMIT)
+    if len(positions) != record_count or (steps <= 0).any():
+        raise ValueError(
+            f"positions={positions} must be {record_count} strictly ascending values "
+            f"from {minimum} to {POSITION_LIMIT - 1}"
+        )
 
 
 def _find_complete_end(records: RecordArray) -> int:

@@ -31,6 +31,20 @@ def create_records() -> RecordArray:
         (RecordKind.READ_BEGIN, read),
         (RecordKind.READ_RESULT, read),
     ]
+    return _number_steps(steps)
+
+
+def _create_changed_read() -> RecordArray:
+    write, *reads = (make_stamp(FIRST_CLIENT_WRITER, sequence) for sequence in (1, 2, 3))
+    steps = [(RecordKind.WRITE_INTENT, write), (RecordKind.WRITE_FENCED, write)]
+    for read in reads:
+        steps += [(RecordKind.READ_BEGIN, read), (RecordKind.READ_RESULT, read)]
+    records = _number_steps(steps)
+    records["content"][-1] = write
+    return records
+
+
+def _number_steps(steps: list[tuple[RecordKind, int]]) -> RecordArray:
     rows = [
         (0, 0, operation, number, 32, kind, 0) for number, (kind, operation) in enumerate(steps, 1)
     ]
@@ -43,4 +57,7 @@ def load_kernels() -> None:
     judge.apply(create_records())
     judge.apply(make_control_record(RecordKind.PREFILL_ACKNOWLEDGED, 128, 256))
     judge.scan(np.array([0]), np.array([256]))
+    judge.retire_stamp(0, 0)
+    judge.check_invariants()
+    Judge(LAYOUT, "regular", None).apply(_create_changed_read())
     lookup.load_kernels()

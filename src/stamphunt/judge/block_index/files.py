@@ -1,9 +1,12 @@
 """Immutable, checksummed, versioned files.
 
-Nothing is synced: the files are recomputable, and each is verified before it is used again.
+The files are recomputable, and each is verified before another process uses it. So a file is synced
+only if it replaces the copy in memory: a write-back error is reported by nothing else, and would
+change the mapped bytes once they leave the page cache.
 """
 
 import mmap
+import os
 import struct
 import uuid
 from collections import deque
@@ -59,7 +62,9 @@ class IndexDirectory:
         if directory is not None:
             directory.mkdir(parents=True, exist_ok=True)
 
-    def write_file(self, suffix: str, parts: Sequence[memoryview]) -> Path:
+    def write_file(
+        self, suffix: str, parts: Sequence[memoryview], should_sync: bool = False
+    ) -> Path:
         if self.directory is None:
             raise ValueError("cannot write a file with directory=None")
         checksum = xxhash.xxh3_64()
@@ -70,6 +75,9 @@ class IndexDirectory:
         with path.open("xb") as stream:
             stream.write(_HEADER.pack(_MAGIC, FORMAT_VERSION, length, checksum.intdigest()))
             stream.writelines(parts)
+            if should_sync:
+                stream.flush()
+                os.fdatasync(stream.fileno())
         return path
 
     def release_file(self, path: Path, mapping: object = None) -> None:
@@ -90,3 +98,7 @@ class IndexDirectory:
         for path in released:
             self.release_file(path)
         self.delete_obsolete_file()
+
+    def close(self) -> None:
+        """Drop the mappings of obsolete files. The caller deletes the directory."""
+        self._obsolete.clear()

@@ -1,7 +1,8 @@
 """The outcome index: rarely used facts about a block, which must not accumulate in memory.
 
-It holds tombstones (refused, fenced and revertible versions, and abandoned reads), and the
-findings that were reported. A row is `(hash, address, key, tag, *values)`.
+It holds tombstones (refused, fenced and revertible versions, and abandoned reads), the findings
+that were reported, and mixes that were read while no call was running.
+A row is `(hash, address, key, tag, *values)`.
 """
 
 from typing import NamedTuple
@@ -16,6 +17,7 @@ from stamphunt.model.findings import FindingKind
 MAX_BUFFERED_ENTRIES = 1 << 14
 _ROW_WIDTH = 8
 _TOMBSTONE_TAG = 0
+_MIX_TAG = -1
 _FINDING_TAGS = {kind: 1 + index for index, kind in enumerate(FindingKind)}
 _MULTIPLIER = 0x2545F4914F6CDD1D
 _HASH_MASK = (1 << 62) - 1
@@ -53,6 +55,14 @@ class OutcomeIndex:
         self._flush_if_full()
         return is_new
 
+    def add_mix(self, address: int, content: int, position: int) -> int:
+        """Record a mix that was read at `position`, and return the first such position."""
+        identity = address, content, _MIX_TAG
+        first_position, *_ = self._find_values(identity) or [position]
+        self._buffer[identity] = [first_position] + [0] * (len(Tombstone._fields) - 1)
+        self._flush_if_full()
+        return first_position
+
     def flush(self) -> None:
         if self._buffer:
             entries = self._buffer.items()
@@ -68,9 +78,10 @@ class OutcomeIndex:
     def _find_values(self, identity: _Identity) -> list[int] | None:
         values = self._buffer.get(identity)
         if values is None and self.index.run_count:
-            for row in self.index.find_rows(np.array([_hash_identity(identity)])).tolist():
-                if tuple(row[1:4]) == identity:
-                    values = row[4:]
+            rows = self.index.find_rows(np.array([_hash_identity(identity)]))
+            for _, address, key, tag, *row_values in rows.tolist():
+                if (address, key, tag) == identity:
+                    values = row_values
         return values
 
 

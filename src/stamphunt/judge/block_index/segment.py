@@ -30,7 +30,8 @@ class IndexSegment:
         self.last_key: int = rows.item(-1, 0)
         page_count = _count_pages(len(rows))
         self.maximum = int(summary[page_count : 2 * page_count].max())  # of the last column
-        self._file: tuple[Path, memoryview] | None = None
+        self._path: Path | None = None
+        self._mapping: memoryview | None = None
 
     @classmethod
     def create(cls, rows: Int64Array) -> "IndexSegment":
@@ -44,30 +45,44 @@ class IndexSegment:
         contents = map_file(path)
         verify_contents(path, contents)
         segment = cls(*_split_body(contents))
-        segment._file = path, contents
+        segment._path, segment._mapping = path, contents
         return segment
 
     def save(self, files: IndexDirectory) -> Path:
-        """Move the segment from memory to a file, unless it is in one already."""
-        if self._file is None:
-            parts = np.array(self.rows.shape), self.rows, self.summary
-            path = files.write_file("segment", [part.data.cast("B") for part in parts])
-            self._file = path, map_file(path)
-            self.rows, self.summary = _split_body(self._file[1])
-        return self._file[0]
+        """Return the path of a file with the segment. A segment in memory also stays there."""
+        if self._path is None:
+            self._path = files.write_file("segment", self._get_parts())
+        return self._path
+
+    def move_to_file(self, files: IndexDirectory) -> None:
+        """Replace the arrays of a new segment by equal ones in a mapped file."""
+        self._path = files.write_file("segment", self._get_parts(), should_sync=True)
+        self._mapping = map_file(self._path)
+        self.rows, self.summary = _split_body(self._mapping)
 
     def get_table_entry(self) -> tuple[int, ...]:
-        """Return its row in a table for `kernels.find_rows`. `save` moves the arrays."""
+        """Return its row of the table for `kernels.find_rows`. `move_to_file` moves the arrays."""
         addresses = self.rows.ctypes.data, self.summary.ctypes.data
         return *addresses, len(self.rows), len(self.summary), self.first_key, self.last_key
 
     def verify(self) -> None:
-        if self._file is not None:
-            verify_contents(*self._file)
+        if self._path is not None and self._mapping is not None:
+            verify_contents(self._path, self._mapping)
 
     def release(self, files: IndexDirectory) -> None:
-        if self._file is not None:
-            files.release_file(*self._file)
+        """Schedule the deletion of its file. The segment is empty afterwards."""
+        if self._path is not None:
+            files.release_file(self._path, self._mapping)
+        self.close()
+
+    def close(self) -> None:
+        """Drop the mapping, which must not live as long as a traceback that names the segment."""
+        self.rows, self.summary, self._mapping = self.rows[:0].copy(), self.summary[:0].copy(), None
+
+    def _get_parts(self) -> list[memoryview]:
+        return [
+            part.data.cast("B") for part in (np.array(self.rows.shape), self.rows, self.summary)
+        ]
 
 
 def select_segment_paths(paths: list[Path], key: int) -> list[Path]:

@@ -19,7 +19,7 @@ from stamphunt.model.arrays import Int64Array
 MERGE_FAN_IN = 4
 MERGE_STEP_ROWS = 1 << 17
 SEGMENT_ROWS = 1 << 20
-MAX_UNSAVED_ROWS = 1 << 15  # a smaller segment stays in memory until a checkpoint
+MAX_UNSAVED_ROWS = 1 << 15  # a smaller segment stays in memory, and only a checkpoint saves it
 NO_END = (1 << 63) - 1
 
 
@@ -99,17 +99,29 @@ class SortedIndex:
         self._width = width
         self._runs: list[_Run] = []  # the newest first
         self._merges: list[_Merge] = []
-        self.executor: Executor | None = None  # for the steps of large merges
+        self._executor: Executor | None = None
+        self._move: Future[None] | None = None  # of the newest large segment to its file
         self._build_table()
 
     @property
     def run_count(self) -> int:
         return len(self._runs)
 
+    def set_executor(self, executor: Executor) -> None:
+        """Write large segments, and do the steps of large merges, on its one thread."""
+        self._executor = executor
+
     def add_rows(self, rows: Int64Array) -> None:
-        """Add sorted `rows`, which replace all earlier rows with their keys."""
-        if len(rows):
-            self._set_runs([_Run([self._create_segment(rows)]), *self._runs])
+        """Take ownership of sorted `rows`, which replace all earlier rows with their keys."""
+        if self._executor is not None and self._needs_file(rows):
+            self._finish_move()
+            segment = IndexSegment.create(rows)
+            self._move = self._executor.submit(segment.move_to_file, self._files)
+        elif len(rows):
+            segment = self._create_segment(rows)
+        else:
+            return
+        self._set_runs([_Run([segment]), *self._runs])
 
     def find_rows(self, keys: Int64Array) -> Int64Array:
         """Return the rows of the sorted, distinct `keys`: grouped by key, in any order of keys."""
@@ -166,11 +178,13 @@ class SortedIndex:
         return end
 
     def advance_merge(self) -> None:
-        """Do one bounded step of the smallest merge in progress, or start it on `executor`."""
+        """Do one bounded step of the smallest merge in progress, or start it on the executor."""
+        if self._move is not None and self._move.done():
+            self._finish_move()
         if not self._merges:
             return
         merge = min(self._merges, key=lambda merge: merge.row_count)
-        if self.executor is None or merge.row_count <= MAX_UNSAVED_ROWS:
+        if self._executor is None or merge.row_count <= MAX_UNSAVED_ROWS:
             self._run_merge_step(merge)
         else:
             if merge.step is not None:
@@ -178,7 +192,7 @@ class SortedIndex:
                     return
                 merge.step.result()
             if merge.readers:
-                merge.step = self.executor.submit(self._run_merge_step, merge)
+                merge.step = self._executor.submit(self._run_merge_step, merge)
                 return
         if not merge.readers:
             start = self._runs.index(merge.runs[0])
@@ -190,12 +204,31 @@ class SortedIndex:
                     segment.release(self._files)
 
     def save_runs(self) -> list[list[Path]]:
-        paths = [[segment.save(self._files) for segment in run.segments] for run in self._runs]
-        self._build_table()
-        return paths
+        self._finish_move()
+        return [[segment.save(self._files) for segment in run.segments] for run in self._runs]
 
     def open_runs(self, runs: list[list[Path]]) -> None:
         self._set_runs([_Run([IndexSegment.open(path) for path in paths]) for paths in runs])
+
+    def close(self) -> None:
+        """The executor must be idle."""
+        for segments in (
+            *(run.segments for run in self._runs),
+            *(m.segments for m in self._merges),
+        ):
+            for segment in segments:
+                segment.close()
+        self._merges, self._move = [], None
+        self._set_runs([])
+
+    def _needs_file(self, rows: Int64Array) -> bool:
+        return self._files.directory is not None and len(rows) > MAX_UNSAVED_ROWS
+
+    def _finish_move(self) -> None:
+        if self._move is not None:
+            self._move.result()
+            self._move = None
+            self._build_table()
 
     def _run_merge_step(self, merge: _Merge) -> None:
         """Changes only `merge`, so it may run on another thread."""
@@ -222,10 +255,10 @@ class SortedIndex:
 
     def _create_segment(self, rows: Int64Array) -> IndexSegment:
         """Return a segment that does not refer to the memory of `rows`."""
-        if self._files.directory is None or len(rows) <= MAX_UNSAVED_ROWS:
+        if not self._needs_file(rows):
             return IndexSegment.create(rows.copy())
         segment = IndexSegment.create(rows)
-        segment.save(self._files)
+        segment.move_to_file(self._files)
         return segment
 
     def _start_merges(self) -> None:

@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy as np
 
 from stamphunt.judge.content_store import ContentStore
+from stamphunt.judge.failure_guard import FailureGuard
 from stamphunt.judge.operation_index import keys
 from stamphunt.judge.operation_index.keys import MAX_RUN_PAGES, PAGE_RECORDS
 from stamphunt.judge.operation_index.merge import ENTRY_LIMIT, RunMerge, fits_in_run, select_merge
@@ -51,7 +52,7 @@ def _get_pages(entries: Int64Array, start: int) -> Int64Array:
     return pages
 
 
-class OperationIndex:
+class OperationIndex(FailureGuard):
     def __init__(
         self,
         layout: Layout,

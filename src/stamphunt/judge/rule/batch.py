@@ -16,11 +16,13 @@ _COLUMN_SIZE = MAX_BLOCKS + PADDING
 # RECORDS has the first word of the item's record. Only prefetching uses it, and QUEUE.
 ADDRESSES, SLOTS, RECORDS, QUEUE = range(0, 4 * _COLUMN_SIZE, _COLUMN_SIZE)
 
-# A record as int64 words. The last word is `number | count << 32 | kind << 48`.
+# A record as int64 words. The last word is `number | count << 32 | kind << 48 | flags << 56`.
 ADDRESS, CONTENT, OPERATION, DETAILS = range(4)
 RECORD_WORDS = 4
 
 _INTENT = RecordKind.WRITE_INTENT.value
+_REFUSED = RecordKind.WRITE_REFUSED.value
+_NOT_ISSUED = RecordKind.WRITE_NOT_ISSUED.value
 _READ_BEGIN = RecordKind.READ_BEGIN.value
 _READ_LATE = RecordKind.READ_LATE.value
 _PREFILL_INTENT = RecordKind.PREFILL_INTENT.value
@@ -40,9 +42,21 @@ def view_words(records: RecordArray) -> Int64Array:
 
 
 @subroutine
+def is_not_issued(records: Words, record: int) -> bool:
+    return bool(records[record + DETAILS] >> 48 & 0xFF == _NOT_ISSUED)
+
+
+@subroutine
 def get_kind(records: Words, record: int) -> int:
+    """A write that was not issued must never be visible, so the rule treats it as refused."""
     kind: int = records[record + DETAILS] >> 48 & 0xFF
-    return kind
+    return _REFUSED if kind == _NOT_ISSUED else kind
+
+
+@subroutine
+def get_flags(records: Words, record: int) -> int:
+    flags: int = records[record + DETAILS] >> 56 & 0xFF
+    return flags
 
 
 @subroutine

@@ -141,6 +141,20 @@ def store_block(heap: Words, slots: Words, dirty: Words, block: int, can_retire:
             versions.free_block(heap, block)
 
 
+@kernel
+def retire_stamp(
+    heap_array: Int64Array, slot_array: Int64Array, dirty: Int64Array, slot: int, stamp: int
+) -> bool:
+    """Apply `versions.retire_settled_version` to the block in `slot`."""
+    heap, slots = get_words(heap_array), get_words(slot_array)
+    if not slots[slot + SLOT_FLAGS] & ACTIVE and slots[slot + SLOT_VALUE] != stamp:
+        return False
+    block = activate_block(heap, slots, slot)
+    is_retired = versions.retire_settled_version(heap, block, stamp)
+    store_block(heap, slots, get_words(dirty), block, True)
+    return is_retired
+
+
 @concurrent_kernel
 def add_addresses(
     slot_array: Int64Array, addresses: Int64Array, found_slots: Int64Array, missing: Int64Array

@@ -4,10 +4,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from stamphunt.judge.results import Violation
+from stamphunt.judge.results import ContentChange, Violation
 from stamphunt.judge.rule import heap as h
 from stamphunt.judge.rule.state import JudgeState
-from stamphunt.judge.rule.versions import has_tombstone
+from stamphunt.judge.rule.versions import apply_changed_read, can_land, has_tombstone
 from stamphunt.model.content import (
     PREFILL_STAMP,
     SECTOR_SIZE,
@@ -16,8 +16,9 @@ from stamphunt.model.content import (
     get_defect,
     split_stamp,
 )
-from stamphunt.model.findings import FindingKind, classify_content
+from stamphunt.model.findings import FILE_KINDS, FindingKind, classify_content
 from stamphunt.model.layout import BLOCK_MASK, Layout
+from stamphunt.model.records import RecordKind
 from stamphunt.stamp.blocks import generate_block, is_mix_of
 
 MAX_EXPECTED_STAMPS = 256
@@ -42,10 +43,15 @@ class Classifier:
         # Recent legal mixes by content ID, because clients journal equal bytes only once.
         self.mixed_bytes: dict[int, bytes] = {}
 
+    def admit_finding(self, address: int, kind: FindingKind, content: int) -> bool:
+        """Return whether the finding is new. A file's defect is new only at its first block."""
+        address = address & ~BLOCK_MASK if kind in FILE_KINDS else address
+        return self._state.outcomes.add_finding(address, kind, content)
+
     def classify_illegal_read(self, subject: Subject) -> Violation | None:
         read = self._find_read(subject)
         kind, witness = self._classify_version(subject, read)
-        if kind is None or not self._is_new(subject.address, kind, subject.content):
+        if kind is None or not self.admit_finding(subject.address, kind, subject.content):
             return None
         violation = self._create_violation(subject, kind, subject.content, read)
         if witness is None:
@@ -58,28 +64,30 @@ class Classifier:
         defect = get_defect(subject.content)
         if not self._state.heap[h.IS_LINEARIZABLE] and defect in (Defect.TORN, Defect.CORRUPT):
             data = data or self.mixed_bytes.get(subject.content)
-            if self._may_be_legal_mix(subject, read, data):
+            is_mix = self._may_be_legal_mix(subject, read, data)
+            if is_mix and not self._is_lasting_mix(subject, read):
                 self.mixed_count += read != 0
                 self._remember_mix(subject.content, data)
                 return None
         kind = classify_content(subject.content)
-        # A defect of a file is reported at the first block that shows it, not at each.
-        address = subject.address & ~BLOCK_MASK if defect == Defect.FILE else subject.address
-        if not self._is_new(address, kind, subject.content):
+        if not self.admit_finding(subject.address, kind, subject.content):
             return None
         violation = self._create_violation(subject, kind, subject.content, read)
         violation.reader, violation.found_bytes = subject.operation, data
         return violation
 
-    def classify_illegal_outcome(self, subject: Subject, is_refusal: bool) -> Violation | None:
+    def classify_illegal_outcome(self, subject: Subject, outcome: RecordKind) -> Violation | None:
         heap, stamp = self._state.heap, subject.operation
         if heap[h.IS_HISTORY_LOST]:
             return None
+        is_refusal = outcome != RecordKind.WRITE_ACKNOWLEDGED
         kind, content = FindingKind.REFUSED_WRITE_APPLIED, stamp
+        if outcome == RecordKind.WRITE_NOT_ISSUED:
+            kind = FindingKind.FOREIGN_BLOCK
         if not is_refusal:
             version = h.look_up_node(heap, stamp, subject.address)
             kind, content = FindingKind.LOST_WRITE, heap.item(version + h.SUCCESSOR)
-        if not self._is_new(subject.address, kind, content):
+        if not self.admit_finding(subject.address, kind, content):
             return None
         violation = self._create_violation(subject, kind, content, read=0)
         violation.witness = stamp
@@ -90,11 +98,29 @@ class Classifier:
             violation.expected = [stamp]
         return violation
 
+    def apply_changed_read(self, subject: Subject) -> ContentChange | None:
+        heap = self._state.heap
+        changed_position = heap.item(subject.block + h.CHANGED)
+        previous_content, first_begin = apply_changed_read(
+            heap, subject.block, subject.content, subject.operation
+        )
+        if heap[h.IS_HISTORY_LOST]:
+            return None
+        version = h.look_up_node(heap, subject.content, subject.address)
+        return ContentChange(
+            position=heap.item(h.NOW),
+            address=subject.address,
+            content=subject.content,
+            previous_content=previous_content,
+            reader=subject.operation,
+            read_begin=heap.item(self._find_read(subject) + h.BEGIN),
+            first_begin=first_begin,
+            changed_position=changed_position,
+            is_unacknowledged=heap.item(version + h.FLAGS) & h.OUTCOME_MASK != h.ACKNOWLEDGED,
+        )
+
     def _find_read(self, subject: Subject) -> int:
         return h.look_up_node(self._state.heap, ~subject.operation, subject.address)
-
-    def _is_new(self, address: int, kind: FindingKind, content: int) -> bool:
-        return self._state.outcomes.add_finding(address, kind, content)
 
     def _get_legal_stamps(self, address: int, read: int) -> list[int]:
         return self._state.export_states(np.array([address]), read).get_stamps(0)
@@ -137,6 +163,8 @@ class Classifier:
                 return FindingKind.LOST_WRITE, None
             return FindingKind.FOREIGN_BLOCK, 0
         node, flags, successor = found
+        if flags & h.NOT_ISSUED == h.NOT_ISSUED:
+            return FindingKind.FOREIGN_BLOCK, 0
         if flags & h.OUTCOME_MASK == h.REFUSED:
             return FindingKind.REFUSED_WRITE_APPLIED, stamp
         if flags & (h.FENCED | h.OBSERVED) == h.FENCED:
@@ -160,7 +188,7 @@ class Classifier:
             if flags & h.OUTCOME_MASK == h.REFUSED:
                 return None, None  # the content is right, and the refused write was reported
             is_acknowledged = flags & h.OUTCOME_MASK == h.ACKNOWLEDGED
-            if is_acknowledged and (not node or heap[node + h.ACKNOWLEDGED_AT] < begin):
+            if is_acknowledged and (not node or heap[node + h.RETURNED_AT] < begin):
                 return FindingKind.LOST_WRITE, stamp
         return FindingKind.REVERTED_WRITE, witness
 
@@ -223,6 +251,27 @@ class Classifier:
             found = np.frombuffer(data, "<i8")[_STAMP_OFFSET // 8 :: SECTOR_SIZE // 8]
             return set(found.tolist()) <= set(stamps)
         return is_mix_of(self._layout, subject.address, data, stamps)
+
+    def _is_lasting_mix(self, subject: Subject, read: int) -> bool:
+        """Return whether an earlier read returned the same mix, and no write call overlaps either.
+
+        An unknown write may land at any time before its write fence, so one read may see a part of
+        it. A second read that begins after the first has ended shows that the mix is stored.
+        """
+        heap, block = self._state.heap, subject.block
+        if (
+            not read
+            or heap[h.IS_HISTORY_LOST]
+            or heap[block + h.OPEN_COUNT]
+            or heap[block + h.LAST_WRITE_END] > heap[read + h.BEGIN]
+        ):
+            return False
+        for stamp in self._get_legal_stamps(subject.address, read):
+            node = h.look_up_node(heap, stamp, subject.address)
+            if can_land(heap.item(node + h.FLAGS)) and heap[node + h.RETURNED_AT] == h.BEFORE_ALL:
+                return False
+        first_end = self._state.outcomes.add_mix(subject.address, subject.content, heap.item(h.NOW))
+        return first_end < heap.item(read + h.BEGIN)
 
     def _has_valid_locations(self, address: int, data: bytes) -> bool:
         """Return whether the bytes that all stamps of the block share are correct or zero."""

@@ -9,7 +9,7 @@ from stamphunt.judge.rule import cache, exclusive, prefetch, versions
 from stamphunt.judge.rule import heap as h
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.content import PREFILL_STAMP, SEQUENCE_BITS, SEQUENCE_MASK
-from stamphunt.model.records import RecordKind
+from stamphunt.model.records import FLAG_CALL_RETURNED, RecordKind
 
 # Results of apply_records.
 (
@@ -19,7 +19,8 @@ from stamphunt.model.records import RecordKind
     INVALID_READ,  # the content is negative
     MISSING_VERSION,  # an acknowledgement or refusal of a version that is not in the heap
     ILLEGAL_OUTCOME,  # an acknowledgement or refusal that contradicts an earlier read
-) = range(6)
+    CHANGED_READ,  # a legal result differs from the previous one, although no write can land
+) = range(7)
 
 # The cursor. With IS_HANDLED set, the next call proceeds past the case that stopped the last one.
 RECORD_INDEX, BLOCK_OFFSET, ITEM, IS_ADMITTED, IS_HANDLED, STOPPED_BLOCK = range(6)
@@ -85,8 +86,9 @@ def _close_writer(heap: Words, slots: Words, dirty: Words, writer: int) -> None:
 
 @subroutine
 def _apply_write(
-    heap: Words, block: int, kind: int, stamp: int, writer: int, is_handled: int
+    heap: Words, block: int, records: Words, record: int, writer: int, is_handled: int
 ) -> int:
+    kind, stamp = b.get_kind(records, record), records[record + b.OPERATION]
     versions.mark_changed(heap, block)
     version = h.find_node(heap, stamp, heap[block + h.ADDRESS])
     if not version:
@@ -96,6 +98,8 @@ def _apply_write(
             return MISSING_VERSION
     elif kind == _UNKNOWN:
         versions.time_out_write(heap, block, version)
+        if b.get_flags(records, record) & FLAG_CALL_RETURNED:
+            versions.end_call(heap, block, version)
     elif kind == _FENCED:
         versions.fence_write(heap, block, version)
     elif kind != _INTENT and heap[version + h.FLAGS] & h.OUTCOME_MASK <= h.UNKNOWN:
@@ -106,7 +110,8 @@ def _apply_write(
         else:
             if heap[version + h.FLAGS] & h.OBSERVED and not is_handled:
                 return ILLEGAL_OUTCOME
-            versions.refuse_write(heap, block, version)
+            outcome = h.NOT_ISSUED if b.is_not_issued(records, record) else h.REFUSED
+            versions.refuse_write(heap, block, version, outcome)
     return FINISHED
 
 
@@ -132,6 +137,8 @@ def _apply_read(
             version = h.find_node(heap, content, address)
             begin, floor = heap[read + h.BEGIN], heap[read + h.READ_FLOOR]
             if version and versions.is_legal(heap, version, begin, floor):
+                if versions.find_displaced_version(heap, block, version, read):
+                    return CHANGED_READ
                 versions.observe_version(heap, block, version, read)
             elif not heap[h.IS_HISTORY_LOST]:
                 return ILLEGAL_READ
@@ -170,20 +177,20 @@ def apply_records(
     dirty_array: Int64Array,
     record_array: Int64Array,
     batch_array: Int64Array,
-    position: int,
+    position_array: Int64Array,
     cursor_array: Int64Array,
 ) -> int:
-    """Apply the records from the cursor on. `position` is that of the first record."""
+    """Apply the records from the cursor on. `position_array` has the position of each."""
     heap, slots, dirty = get_words(heap_array), get_words(slot_array), get_words(dirty_array)
     records, batch = get_words(record_array), get_words(batch_array)
-    cursor = get_words(cursor_array)
+    cursor, positions = get_words(cursor_array), get_words(position_array)
     offset, item = cursor[BLOCK_OFFSET], cursor[ITEM]
     is_admitted, is_handled = cursor[IS_ADMITTED] != 0, cursor[IS_HANDLED]
     is_heap_large = heap[h.NODE_COUNT] > prefetch.MIN_NODES
     head = tail = 0  # of the prefetch queue
     for index in range(cursor[RECORD_INDEX], len(record_array)):
         record = index * b.RECORD_WORDS
-        heap[h.NOW] = position + index
+        heap[h.NOW] = positions[index]
         content, operation = records[record + b.CONTENT], records[record + b.OPERATION]
         kind, count = b.get_kind(records, record), b.get_count(records, record)
         is_client_record = _INTENT <= kind <= _READ_LATE
@@ -206,7 +213,7 @@ def apply_records(
                     # Versions are retired after every update, and a begin makes none retirable.
                     can_retire = heap[block + h.VERSION_COUNT] <= 1 or not b.is_begin(kind)
                     if kind <= _FENCED:
-                        result = _apply_write(heap, block, kind, operation, writer, is_handled)
+                        result = _apply_write(heap, block, records, record, writer, is_handled)
                     else:
                         result = _apply_read(
                             heap, block, kind, operation, content, writer, is_handled

@@ -2,7 +2,7 @@
 
 A node is an index into the array, and `heap[node + FIELD]` is one of its fields. Node 0 means
 none. The array holds no machine address, so it can be copied to grow it or to checkpoint it. A
-change to this layout requires a new `index.files.FORMAT_VERSION`.
+change to this layout requires a new `block_index.files.FORMAT_VERSION`.
 """
 
 import numpy as np
@@ -19,10 +19,11 @@ OUTCOME_MASK = 3
 FENCED = 4
 OBSERVED = 8  # a read returned it
 RETIRED = 16  # no open or future read may return it
-INITIAL = 32  # zeros or prefill
+INITIAL = 32  # no client issued it, as with zeros and the prefill; it is not counted as a write
 REVERTIBLE = 64  # retired only because a read returned a write that was never acknowledged
 FLAG_COMBINATIONS = 128
 INITIAL_FLAGS = INITIAL | ACKNOWLEDGED | OBSERVED
+NOT_ISSUED = INITIAL | REFUSED  # an intent whose write never started
 
 # The header, at index 0.
 (
@@ -49,6 +50,7 @@ HEADER_SIZE = WRITER_CACHE + WRITER_CACHE_SIZE
 
 # A link is two words. Lists are circular, and the owner's link is the sentinel.
 PREVIOUS, NEXT = 0, 1
+LINK_SIZE = 2
 
 # Operations and writers share one hash table. KEY is the stamp of a version, `~operation` for a
 # read, or a writer ID with ADDRESS == WRITER_ADDRESS.
@@ -65,7 +67,7 @@ FLAGS = 10
 READ_FLOOR = 10  # of a read: the block's FLOOR when it began
 LAST_BEGIN = 11  # the largest begin among the write and the reads that returned it
 APPLIED = 12  # the earliest of acknowledgement, fence, and the end of a read that returned it
-ACKNOWLEDGED_AT = 13
+RETURNED_AT = 13  # when its call ended, with an acknowledgement or an error; else BEFORE_ALL
 ORDERED = 14  # its sort key in ORDERED_LIST, or NEVER if it is not in that list
 ORDERED_LINK = 15
 EXPIRY = 17  # a read that begins after this position must not return the version

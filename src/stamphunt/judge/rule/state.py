@@ -1,5 +1,6 @@
 """Owns the heap, the cache and the indexes, and moves blocks between them."""
 
+from concurrent.futures import Executor
 from pathlib import Path
 
 import numpy as np
@@ -44,6 +45,17 @@ class JudgeState:
         self._cache_blocks = cache_blocks
         self._retained_count = 0  # blocks that the last eviction had to keep
         self._tombstones = np.empty((_TOMBSTONE_BATCH, len(h.TOMBSTONE_FIELDS)), np.int64)
+
+    def set_executor(self, executor: Executor) -> None:
+        self.blocks.set_executor(executor)
+        self.outcomes.index.set_executor(executor)
+
+    def close(self) -> None:
+        self.blocks.close()
+        self.outcomes.index.close()
+        self.files.close()
+        self.slots = _create_slots(0)
+        self.dirty = np.empty(len(self.slots), np.int64)
 
     def load_blocks(self, addresses: Int64Array, found_slots: Int64Array) -> Int64Array:
         """Cache the blocks at `addresses`, and return those that were not cached.

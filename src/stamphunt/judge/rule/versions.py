@@ -127,7 +127,7 @@ def create_version(heap: Words, block: int, stamp: int, flags: int, begin: int) 
     heap[version + h.FLAGS] = flags
     heap[version + h.LAST_BEGIN] = begin
     heap[version + h.APPLIED] = heap[version + h.ORDERED] = heap[version + h.EXPIRY] = h.NEVER
-    heap[version + h.ACKNOWLEDGED_AT] = h.BEFORE_ALL
+    heap[version + h.RETURNED_AT] = h.BEFORE_ALL
     heap[version + h.SUCCESSOR] = 0
     if not flags & h.RETIRED:
         heap[block + h.VERSION_COUNT] += 1
@@ -237,7 +237,7 @@ def _prepare_retirement(heap: Words, version: int, watermark: int) -> bool:
     if not successor or heap[successor + h.FLAGS] & h.RETIRED:
         return True
     if heap[successor + h.FLAGS] & h.OUTCOME_MASK == h.ACKNOWLEDGED:
-        return bool(heap[successor + h.ACKNOWLEDGED_AT] < watermark)
+        return bool(heap[successor + h.RETURNED_AT] < watermark)
     if can_land(heap[successor + h.FLAGS]):
         return False
     _set_flags(heap, version, heap[version + h.FLAGS] | h.REVERTIBLE)
@@ -307,6 +307,13 @@ def time_out_write(heap: Words, block: int, version: int) -> None:
 
 
 @subroutine
+def end_call(heap: Words, block: int, version: int) -> None:
+    """Record that the call of an unknown write is no longer running. The write may still land."""
+    if can_land(heap[version + h.FLAGS]) and heap[version + h.RETURNED_AT] == h.BEFORE_ALL:
+        heap[version + h.RETURNED_AT] = heap[block + h.LAST_WRITE_END] = heap[h.NOW]
+
+
+@subroutine
 def fence_write(heap: Words, block: int, version: int) -> None:
     if can_land(heap[version + h.FLAGS]):
         _set_outcome(heap, block, version, h.UNKNOWN | h.FENCED)
@@ -325,7 +332,7 @@ def is_never_applied(heap: Words, version: int) -> bool:
 def acknowledge_write(heap: Words, block: int, version: int) -> None:
     flags = heap[version + h.FLAGS]
     _set_outcome(heap, block, version, h.ACKNOWLEDGED)
-    saved = heap[version + h.ACKNOWLEDGED_AT] = heap[h.NOW]
+    saved = heap[version + h.RETURNED_AT] = heap[h.NOW]
     if is_never_applied(heap, version):  # reported as a violation; the legal contents stay
         _dispose_if_unused(heap, version)
         return
@@ -347,13 +354,32 @@ def acknowledge_write(heap: Words, block: int, version: int) -> None:
 
 
 @subroutine
-def refuse_write(heap: Words, block: int, version: int) -> None:
+def refuse_write(heap: Words, block: int, version: int, outcome: int) -> None:
+    """`outcome` is REFUSED or NOT_ISSUED."""
     flags = heap[version + h.FLAGS]
-    _set_outcome(heap, block, version, h.REFUSED)
+    _set_outcome(heap, block, version, outcome)
     # A saved version has been reported, and stays because it has replaced its predecessors.
     if not flags & h.RETIRED and not is_saved(heap, flags):
         _retire_version(heap, block, version)
     _dispose_if_unused(heap, version)
+
+
+@subroutine
+def retire_settled_version(heap: Words, block: int, stamp: int) -> bool:
+    """Return False, with no change, if it can land, is the only one, or a read is open."""
+    version = h.find_node(heap, stamp, heap[block + h.ADDRESS])
+    if (
+        not version
+        or heap[version + h.FLAGS] & h.RETIRED
+        or can_land(heap[version + h.FLAGS])
+        or heap[block + h.VERSION_COUNT] == 1
+        or heap[block + h.READ_LIST + h.NEXT] != block + h.READ_LIST
+    ):
+        return False
+    mark_changed(heap, block)
+    _retire_version(heap, block, version)
+    _dispose_if_unused(heap, version)
+    return True
 
 
 @subroutine
@@ -377,6 +403,27 @@ def end_read(heap: Words, read: int, counter: int) -> None:
         h.push_node(heap, h.TOMBSTONES, read)
     else:
         h.push_node(heap, h.FREE_OPERATIONS, read)
+
+
+@subroutine
+def find_displaced_version(heap: Words, block: int, version: int, read: int) -> int:
+    """Return the version that the previous read returned instead of `version`, or 0.
+
+    Both reads must have begun after the block's last write ended or got its write fence.
+    """
+    displaced, latest = 0, max(heap[block + h.CHANGED], heap[version + h.LAST_BEGIN])
+    if (
+        heap[block + h.OPEN_COUNT] + heap[block + h.UNKNOWN_COUNT] == 0
+        and heap[block + h.VERSION_COUNT] > 1
+        and heap[read + h.BEGIN] > heap[block + h.CHANGED]
+    ):
+        link = heap[block + h.APPLIED_LIST + h.NEXT]
+        while link != block + h.APPLIED_LIST:
+            other = link - h.BLOCK_LINK
+            if heap[other + h.LAST_BEGIN] > latest:
+                displaced, latest = other, heap[other + h.LAST_BEGIN]
+            link = heap[link + h.NEXT]
+    return displaced
 
 
 @subroutine
@@ -404,3 +451,19 @@ def restore_version(heap_array: Int64Array, block: int, tombstone: Int64Array) -
     version = create_version(heap, block, values[1], values[2], values[3])
     heap[version + h.EXPIRY] = values[4]
     heap[version + h.SUCCESSOR] = values[5]
+
+
+@kernel
+def apply_changed_read(
+    heap_array: Int64Array, block: int, stamp: int, operation: int
+) -> tuple[int, int]:
+    """Apply a legal result for which `find_displaced_version` finds a version.
+
+    Return that version's stamp, and the earlier begin of its last read and the read `operation`.
+    """
+    heap = get_words(heap_array)
+    version = h.find_node(heap, stamp, heap[block + h.ADDRESS])
+    read = h.find_node(heap, ~operation, heap[block + h.ADDRESS])
+    displaced = find_displaced_version(heap, block, version, read)
+    observe_version(heap, block, version, read)
+    return heap[displaced + h.KEY], min(heap[displaced + h.LAST_BEGIN], heap[read + h.BEGIN])
