@@ -35,6 +35,7 @@ class CheckerSettings(Section, frozen=True, kw_only=True):
     batch_delay: Duration = 0.0  # how long a relay collects records before it sends them
     max_judge_lag: Duration = 5.0  # beyond this the load pauses
     checkpoint_interval: Duration = 30.0
+    copy_history: bool = True  # from the history nodes of a cluster into the output directory
 
 
 class ContractSettings(Section, frozen=True, kw_only=True):
