@@ -19,7 +19,7 @@ from stamphunt.model.units import parse_duration, parse_size
 
 T = TypeVar("T")
 
-MAX_FILE_SIZE = 1 << 20
+MAX_FILE_SIZE = 64 << 20  # the replay.toml of a long run has a table per fault
 _MAX_INTEGER = (1 << 63) - 1
 _MAX_SHOWN_LENGTH = 120
 _UNIT_PARSERS = {"size": parse_size, "duration": parse_duration}
