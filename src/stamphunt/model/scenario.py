@@ -90,6 +90,13 @@ class WorkloadSettings(Section, frozen=True, kw_only=True):
     aimed_read_fraction: Fraction = 0.8  # of all reads
     steering_fraction: Fraction = 0.8  # of the ranges that a fault affected
     spot_checks_per_second: float = 200  # per host: writes whose replicas are compared at once
+    probe_fraction: Fraction = 0.05  # of the block writes: race probes
+    boundary_fraction: Fraction = 0.0  # of the requests: ranges across a chunk boundary
+    working_set_size: Size = 0  # per file; 0 is the whole file
+    burst_fraction: Fraction = 1.0  # of each burst_period, in which all hosts issue its load
+    burst_period: Duration = 1.0
+    idle_fraction: Fraction = 0.0  # of each idle_period, in which a host is idle; hosts take turns
+    idle_period: Duration = 4.0
     phases: list[Phase] = []
 
 

@@ -89,6 +89,15 @@ def _check_workload(scenario: Scenario) -> None:
     check_range("workload.spot_checks_per_second", workload.spot_checks_per_second, 0, 1e5)
     check_range("workload.zipf_exponent", workload.zipf_exponent, 0, 10)
     check_range("workload.operation_timeout", workload.operation_timeout, 0.001, 3600, " s")
+    check_range("workload.probe_fraction", workload.probe_fraction, 0, 0.5)
+    check_range("workload.burst_fraction", workload.burst_fraction, 0.05, 1)
+    check_range("workload.burst_period", workload.burst_period, 0.05, 60, " s")
+    check_range("workload.idle_fraction", workload.idle_fraction, 0, 0.9)
+    check_range("workload.idle_period", workload.idle_period, 0.05, 3600, " s")
+    if workload.working_set_size:
+        key, size = "workload.working_set_size", workload.working_set_size
+        _check_whole_blocks(key, size, scenario.block_size)
+        check_range(key, size, scenario.block_size, workload.file_size, " bytes")
     max_size = min(MAX_REQUEST_SIZE, workload.file_size)
     max_blocks = min(MAX_REQUEST_BLOCKS, max_size // scenario.block_size)
     for name in ("write_blocks", "read_blocks"):
