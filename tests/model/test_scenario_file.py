@@ -211,6 +211,6 @@ def test_manual_lists_exactly_the_keys_of_the_model():
         if line.startswith("#"):
             table = re.search(r"`\[+([a-z_.]+)\]+`", line)
             prefix = "" if line == "## Top level" else table and f"{table[1]}."
-        elif prefix is not None and (key := re.match(r"\| `(\w+)` \|", line)):
-            documented.add(prefix + key[1])
+        elif prefix is not None and line.startswith("| `"):
+            documented.update(prefix + key for key in re.findall(r"\w+", line.split("|")[1]))
     assert documented == set(list_keys(inspect.type_info(Scenario)))

@@ -7,11 +7,11 @@ import socket
 import struct
 
 from stamphunt.faults.actions.partition import can_isolate_network
-from stamphunt.model.scenario import Scenario
 from stamphunt.faults.validation import has_real_disk
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.roles import ROLES
 from stamphunt.model.run import RunSpec
+from stamphunt.model.scenario import Scenario
 from stamphunt.targets.registry import load_adapter
 
 _CLONE_NEWNS = 0x00020000

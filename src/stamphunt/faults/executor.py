@@ -21,21 +21,21 @@ from stamphunt.faults.protocol import (
     GET_CAPABILITIES,
     GET_SET_STATUS,
     POLL_SECONDS,
-    ReplicaSetStatus,
     RUN_FAULT,
     FaultError,
     FaultOrder,
     FaultState,
     FaultStatus,
     ProcessControl,
+    ReplicaSetStatus,
 )
 from stamphunt.faults.validation import find_capabilities, list_local_nodes
-from stamphunt.targets.registry import load_adapter
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.output_files import FAULTS_DIRECTORY
 from stamphunt.model.roles import ROLES
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import replace_file
+from stamphunt.targets.registry import load_adapter
 from stamphunt.transport.method import RemoteError
 from stamphunt.transport.task_set import TaskSet
 

@@ -120,7 +120,10 @@ class FaultFollower:
         if bystanders and load_adapter(self._spec.scenario.target.adapter).services:
             saves += [
                 self._timeline.begin_event(
-                    event_id=f"{event_id}{_BYSTANDER_SUFFIX}-{index}", role="server", index=index, **shared
+                    event_id=f"{event_id}{_BYSTANDER_SUFFIX}-{index}",
+                    role="server",
+                    index=index,
+                    **shared,
                 )
                 for index in bystanders
             ]
@@ -185,7 +188,9 @@ class FaultFollower:
         agent = self._spec.get_agent_name(order.settings.role, order.index)
         while True:
             try:
-                status = await self._network.call(agent, RUN_FAULT, (order, known), 2 * POLL_SECONDS)
+                status = await self._network.call(
+                    agent, RUN_FAULT, (order, known), 2 * POLL_SECONDS
+                )
             except RpcError as error:
                 if order.id not in self._wait_deadlines:
                     logger.warning("no status of fault %s: %s", order.id, error)

@@ -5,8 +5,8 @@ from typing import Annotated, Literal, Protocol
 
 from msgspec import Meta, Struct
 
-from stamphunt.model.roles import Role
 from stamphunt.model.fault_settings import Damage, FaultAction, FaultSettings
+from stamphunt.model.roles import Role
 from stamphunt.transport.method import Method
 
 # "stuck": undoing the fault failed, so the node may still be affected.

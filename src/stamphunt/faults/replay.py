@@ -18,7 +18,9 @@ def format_replay(scenario: Scenario, generated: Sequence[FaultSettings]) -> str
     """`generated` has the faults of `[fault_generator]`, in the order of their start."""
     faults = [*scenario.faults, *generated]
     last_seconds = max(list_first_seconds(generated), default=0.0)
-    duration = max(scenario.duration, round(last_seconds * _DURATION_FACTOR + 1, 1) if generated else 0)
+    duration = max(
+        scenario.duration, round(last_seconds * _DURATION_FACTOR + 1, 1) if generated else 0
+    )
     table = describe_scenario(
         structs.replace(scenario, duration=duration, faults=[], fault_generator=None)
     )

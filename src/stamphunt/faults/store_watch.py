@@ -66,7 +66,9 @@ class StoreWatch:
             while True:
                 with contextlib.suppress(RpcError):
                     return self.capabilities.update(
-                        await self._network.call(name, GET_CAPABILITIES, None, _CALL_TIMEOUT_SECONDS)
+                        await self._network.call(
+                            name, GET_CAPABILITIES, None, _CALL_TIMEOUT_SECONDS
+                        )
                     )
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
 
@@ -103,7 +105,9 @@ class StoreWatch:
                     if servers not in queries:
                         queries[servers] = group.create_task(self._query_status(servers))
                 pause = len(sets) / _MAX_STATUS_QUERIES_PER_SECOND
-                await asyncio.sleep(max(pause, min(self._interval, 1), _MIN_STATUS_INTERVAL_SECONDS))
+                await asyncio.sleep(
+                    max(pause, min(self._interval, 1), _MIN_STATUS_INTERVAL_SECONDS)
+                )
 
     async def _query_status(self, servers: ServerSet) -> None:
         seconds, agent = self._timeline.get_time(), self._spec.get_agent_name("server", servers[0])

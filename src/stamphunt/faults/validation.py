@@ -6,16 +6,27 @@ from pathlib import Path
 
 from stamphunt.faults.actions.filler import check_fill_target
 from stamphunt.faults.actions.loop_disk import find_loop_disk_obstacle
-from stamphunt.faults.actions.partition import build_ruleset, can_isolate_network, is_local_run, load_ruleset
+from stamphunt.faults.actions.partition import (
+    build_ruleset,
+    can_isolate_network,
+    is_local_run,
+    load_ruleset,
+)
 from stamphunt.faults.host_config import HookName, Hooks, HostConfig
 from stamphunt.faults.protocol import FaultError, FaultOrder, ServerCapabilities
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.fault_settings import (
+    DAMAGES,
+    FAULT_ACTIONS,
+    FaultAction,
+    FaultSettings,
+    validate_faults,
+)
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.roles import ROLES, Role
 from stamphunt.model.run import RunSpec
-from stamphunt.model.fault_settings import DAMAGES, FAULT_ACTIONS, FaultAction, FaultSettings, validate_faults
-from stamphunt.model.toml_file import suggest_name
 from stamphunt.model.scenario import Contract, Scenario
+from stamphunt.model.toml_file import suggest_name
 from stamphunt.targets.registry import load_adapter
 
 _REQUIRED_HOOKS: dict[FaultAction, tuple[HookName, ...]] = {
@@ -84,7 +95,9 @@ def check_faults(
             ]
             external = is_external(fault.role, has_services)
             for index in indexes:
-                victims[fault.role, index] = host_config.get_hooks(spec, fault.role, index, external)
+                victims[fault.role, index] = host_config.get_hooks(
+                    spec, fault.role, index, external
+                )
                 if external or index == indexes[0]:
                     _check_fault(spec, fault, index, host_config, external)
         except (FaultError, OSError) as error:

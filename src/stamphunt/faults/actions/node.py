@@ -12,20 +12,20 @@ from collections.abc import Callable, Collection
 from pathlib import Path
 
 from stamphunt.faults.actions import partition
+from stamphunt.faults.actions.corruption import ReplicaCorrupter
 from stamphunt.faults.actions.filler import Filler, check_fill_target
 from stamphunt.faults.actions.hooked_server import DOWN_ACTIONS, HookedServer, get_sync_delay
 from stamphunt.faults.actions.loop_disk import LoopDisk, compute_image_size
 from stamphunt.faults.host_config import HostConfig
 from stamphunt.faults.protocol import FaultError, FaultOrder, ProcessControl
 from stamphunt.faults.validation import has_real_disk, is_external, needs_volatile_disk
-from stamphunt.faults.actions.corruption import ReplicaCorrupter
-from stamphunt.runtime import disk_faults
-from stamphunt.targets.protocol import Target
 from stamphunt.model.output_files import get_node_directory
 from stamphunt.model.process_names import format_name
 from stamphunt.model.roles import Role
+from stamphunt.runtime import disk_faults
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import QUOTA_FILE
+from stamphunt.targets.protocol import Target
 
 _RESTART_TIMEOUT_SECONDS = 30.0  # for each attempt to undo a fault
 

@@ -56,7 +56,9 @@ class FaultGenerator:
             self._next_scan_seconds = state.now_seconds + _SCAN_INTERVAL_SECONDS
             self._release_sequences(state, state.placement)
             self._start_sequences(state, state.placement)
-            self.watched_sets = [item.servers for item in self._sequences if item.needs_status(state)]
+            self.watched_sets = [
+                item.servers for item in self._sequences if item.needs_status(state)
+            ]
         self.wait_seconds = _SCAN_INTERVAL_SECONDS
         for sequence in self._sequences:
             sequence.observe_status(state)
@@ -85,7 +87,9 @@ class FaultGenerator:
         reached = {key: time for key, time in self._reached_seconds.items() if time >= earliest}
         self._reached_seconds = reached
         reserved = {server for sequence in self._sequences for server in sequence.servers}
-        candidates = self._random.sample(placement.sets, min(len(placement.sets), _MAX_SCANNED_SETS))
+        candidates = self._random.sample(
+            placement.sets, min(len(placement.sets), _MAX_SCANNED_SETS)
+        )
         # In order from a random set on: neighbors in that order overlap most, so more sets fit.
         for servers in sorted(candidates, key=lambda servers: (servers < candidates[0], servers)):
             if len(self._sequences) == self._settings.max_parallel_sequences:

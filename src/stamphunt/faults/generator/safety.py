@@ -1,6 +1,5 @@
 """Decides whether the store promises to survive the loss of a server's copies."""
 
-import math
 
 from stamphunt.faults.generator.state import ServerSet, StoreState
 from stamphunt.model.fault_settings import DESTRUCTIVE_ACTIONS, FaultAction
@@ -49,6 +48,4 @@ def is_awaiting_audit(servers: ServerSet, spec: RunSpec, state: StoreState) -> b
     if interval and spec.contract.compare_replicas:
         timeout = spec.contract.heal_window + _AUDIT_TIMEOUT_INTERVALS * interval
     deadline = state.health.get_heal_deadline(servers)
-    return state.now_seconds < state.health.compute_deadline(
-        servers, deadline, timeout
-    )
+    return state.now_seconds < state.health.compute_deadline(servers, deadline, timeout)

@@ -61,7 +61,12 @@ class SequenceContext:
 
 class FaultSequence:
     def __init__(
-        self, context: SequenceContext, sequence_id: str, servers: ServerSet, step_count: int, start_seconds: float
+        self,
+        context: SequenceContext,
+        sequence_id: str,
+        servers: ServerSet,
+        step_count: int,
+        start_seconds: float,
     ) -> None:
         self._context = context
         self._id = sequence_id
@@ -256,7 +261,9 @@ class FaultSequence:
                 keys["heal_window"] = context.wipe_heal_window
             case "slow_disk":  # up to beyond the timeout, so that writes land after it
                 timeout = context.spec.scenario.workload.operation_timeout
-                longest = min(1.5 * timeout, context.max_outage, context.spec.contract.heal_window / 4)
+                longest = min(
+                    1.5 * timeout, context.max_outage, context.spec.contract.heal_window / 4
+                )
                 keys["delay"] = round(self._draw_log_uniform(longest / 50, longest), 3)
             case "corrupt_disk":
                 assert state.placement is not None  # the safety check needs it
