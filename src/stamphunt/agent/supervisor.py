@@ -36,7 +36,7 @@ logger = logging.getLogger(__name__)
 
 _MAX_RESTART_DELAY_SECONDS = 2.0
 _MAX_COORDINATOR_FAILURES = 20  # and one more for each hour of the load
-_SPARE_WRITER_COUNT = 64
+_INCARNATIONS_PER_RESERVATION = 4
 
 
 @dataclass
@@ -51,6 +51,7 @@ class _Child:
     is_ready: bool = False
     pid: int = 0
     writer: int = 0
+    writer_count: int = 0
     failure: Failed | None = None
     failure_count: int = 0
     crash_count: int = 0
@@ -74,7 +75,7 @@ class Supervisor:
         for process in processes.values():
             if process.kind != "metadata":
                 self._nodes.setdefault((process.role, process.node_index), []).append(process)
-        self._spare_writers: dict[int, list[int]] = {}
+        self._incarnations: dict[int, list[int]] = {}  # reserved, by client host
         self._writer_lock = asyncio.Lock()
         self._exited_cpu = CpuUsage()
         self._tasks = TaskSet()
@@ -169,28 +170,31 @@ class Supervisor:
             await asyncio.sleep(delay_seconds)
         writer = 0
         if child.process.kind == "client" and child.should_run and not child.is_spawned:
-            writer = await self._allocate_writer(child.process.node_index)
+            writer = await self._allocate_writer(child)
         if child.should_run and not child.is_spawned:
             child.is_spawned, child.writer, child.failure = True, writer, None
             child.spawner.send_command(Start(child.process.name, writer))
 
-    async def _allocate_writer(self, host_index: int) -> int:
+    async def _allocate_writer(self, child: _Child) -> int:
         """Reserve writer IDs in the metadata store before use, so that none is ever reused."""
         spec, metadata = self._context.spec, self._context.metadata
-        key = f"writers/{host_index}"
-        count = len(self._nodes["client", host_index]) + _SPARE_WRITER_COUNT
+        key = f"writers/{child.process.node_index}"  # the number of IDs that the host has reserved
+        incarnations = self._incarnations.setdefault(child.process.node_index, [])
 
-        async def reserve_writers() -> list[int]:
+        async def reserve_incarnations() -> None:
             entry = await metadata.get(key)
-            first, version = (int(entry.value), entry.version) if entry else (0, ABSENT)
-            if await metadata.compare_and_swap(key, version, b"%d" % (first + count)) is None:
-                return []
-            return [spec.make_writer(host_index, first + offset) for offset in range(count)]
+            count, version = (int(entry.value), entry.version) if entry else (0, ABSENT)
+            first = -(-count // spec.clients_per_host)
+            end = first + _INCARNATIONS_PER_RESERVATION
+            value = b"%d" % (end * spec.clients_per_host)
+            if await metadata.compare_and_swap(key, version, value) is not None:
+                incarnations.extend(range(first, end))
 
         async with self._writer_lock:
-            while not self._spare_writers.get(host_index):
-                self._spare_writers[host_index] = await retry_until_available(reserve_writers)
-            writer = self._spare_writers[host_index].pop(0)
+            while len(incarnations) <= child.writer_count:
+                await retry_until_available(reserve_incarnations)
+            writer = spec.make_client_writer(child.process.number, incarnations[child.writer_count])
+            child.writer_count += 1
         if writer >= WRITER_LIMIT:
             raise ConfigurationError(f"the run has used all {WRITER_LIMIT} writer IDs")
         return writer

@@ -59,8 +59,23 @@ class RunSpec(Struct, frozen=True, kw_only=True):
         return ProcessKind.AGENT.get_name(self.machine_indexes[role][index])
 
     def make_writer(self, host_index: int, counter: int) -> int:
-        """Return the ID of the client process that a host starts as its `counter`-th."""
+        """Return the host's `counter`-th writer ID."""
         return FIRST_CLIENT_WRITER + counter * self.scenario.workload.host_count + host_index
+
+    @property
+    def clients_per_host(self) -> int:
+        return -(-self.scenario.workload.client_count // self.scenario.workload.host_count)
+
+    def make_client_writer(self, client_index: int, incarnation: int) -> int:
+        """Return the writer ID of one process of a client. Each restart is a new `incarnation`."""
+        index_on_host, host_index = divmod(client_index, self.scenario.workload.host_count)
+        return self.make_writer(host_index, incarnation * self.clients_per_host + index_on_host)
+
+    def get_writer_client(self, writer: int) -> int:
+        """The inverse of `make_client_writer`. Runs of format 1 had another numbering."""
+        return (writer - FIRST_CLIENT_WRITER) % (
+            self.clients_per_host * self.scenario.workload.host_count
+        )
 
     def get_writer_host(self, writer: int) -> int:
         return (writer - FIRST_CLIENT_WRITER) % self.scenario.workload.host_count
