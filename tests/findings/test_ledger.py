@@ -1,13 +1,14 @@
 import tracemalloc
 
 import numpy as np
+import pytest
 from msgspec import json, structs
 
 from stamphunt.findings.ledger import BriefFindings, FindingLedger
 from stamphunt.findings.pair_set import PairSet
 from stamphunt.findings.violations import build_finding
 from stamphunt.judge.results import Violation
-from stamphunt.model.findings import Finding, FindingKind, ReplicaEvidence
+from stamphunt.model.findings import Finding, FindingKind, ReplicaEvidence, describe_unclassified
 from stamphunt.model.scenario import Waiver
 from tests.support.nodes import create_spec
 
@@ -19,7 +20,9 @@ TEMPLATE = build_finding(
 
 def make_finding(address, kind=FindingKind.LOST_WRITE, server="server-0"):
     replicas = [ReplicaEvidence(server=server, state="wrong")]
-    return structs.replace(TEMPLATE, address=address, kind=kind, replicas=replicas)
+    return structs.replace(
+        TEMPLATE, address=address, kind=kind, source="audit", replicas=replicas, may_be_lost=False
+    )
 
 
 def test_pair_set_equals_a_python_set():
@@ -75,3 +78,39 @@ def test_frequent_cause_leaves_room_for_a_new_one(tmp_path):
     assert (
         json.Decoder(Finding).decode_lines((tmp_path / "findings.jsonl").read_bytes())[-1] == rare
     )
+
+
+def make_brief(kind, addresses, source="audit", servers=("server-0",)):
+    addresses = np.array(addresses)
+    return BriefFindings(kind, source, list(servers), addresses, np.zeros_like(addresses))
+
+
+def list_groups(ledger):
+    return [(item.kind, item.count, item.unclassified_count) for item in ledger.get_groups()]
+
+
+def test_proven_loss_replaces_a_stale_read_that_may_be_lost():
+    ledger = FindingLedger(LAYOUT, [Waiver(kind=FindingKind.STALE_READ, reason="known")])
+    for address in (1, 2, 3, 3):
+        ledger.add_finding(structs.replace(TEMPLATE, address=address))
+    assert list_groups(ledger) == [("stale_read", 3, 3)]
+    assert "may be lost_write" in describe_unclassified(ledger.get_groups())[0]
+
+    for _ in range(2):
+        ledger.add_brief(make_brief(FindingKind.LOST_WRITE, [2, 3, 4]))
+        ledger.add_finding(structs.replace(TEMPLATE, address=4))
+    assert list_groups(ledger) == [("lost_write", 3, 0), ("stale_read", 1, 1)]
+    assert (ledger.count, ledger.waived_count) == (4, 1)
+    assert [finding.address for finding in ledger.findings] == [1]
+
+
+@pytest.mark.parametrize("kind", [FindingKind.REPLICA_MISMATCH, FindingKind.MISSING_REPLICA])
+def test_late_heal_replaces_the_mismatch_of_the_same_servers(kind):
+    ledger = FindingLedger(LAYOUT)
+    ledger.add_finding(make_finding(1, kind))
+    ledger.add_brief(make_brief(kind, [2]))
+    ledger.add_finding(make_finding(3, kind, "server-1"))
+    ledger.add_brief(make_brief(FindingKind.LATE_HEAL, [1, 2, 3]))
+    assert not ledger.add_finding(make_finding(1, kind))
+    assert list_groups(ledger) == [("late_heal", 3, 0), (kind, 1, 0)]
+    assert [finding.address for finding in ledger.findings] == [3]

@@ -1,11 +1,13 @@
 """Name and describe wrong content, without I/O."""
 
+import math
 from collections.abc import Sequence
 from typing import Literal
 
 from stamphunt.findings.violations import describe_stamp
 from stamphunt.model.content import (
     MISSING,
+    PREFILL_STAMP,
     UNREADABLE,
     make_stamp,
     split_stamp,
@@ -28,6 +30,10 @@ ReplicaState = Literal["correct", "wrong", "overwritten", "unreachable"]
 MAX_FAULTS = 8
 
 _MAX_NAMED_STAMPS = 3
+_WRITE_DEFECTS = {
+    FindingKind.REFUSED_WRITE_APPLIED: "was refused for a full disk",
+    FindingKind.LATE_WRITE: "landed after its write fence",
+}
 
 
 def get_block_bytes(layout: Layout, address: int, content: int, kept: dict[int, bytes]) -> bytes:
@@ -52,6 +58,62 @@ def describe_replica(
         found_stamps=describe_sectors(data, layout, finding.address),
         found_bytes=data if data and data != finding.found_bytes else None,
     )
+
+
+def locate_fault(finding: Finding, is_healing: bool, is_settled: bool) -> None:
+    """Set the kind and the location of a client's finding, as far as its replicas prove them.
+
+    `is_healing` means that the replica set has an open fault or heal window, and `is_settled` that
+    the block has not been written for a heal window. Otherwise a single replica may lag.
+    """
+    if finding.found_size is not None:
+        return  # one block of a replica says nothing about the size
+    is_stored = any(_holds_found_bytes(finding, replica) for replica in finding.replicas)
+    is_current = [_was_correct_at_read(finding, replica) for replica in finding.replicas]
+    is_intact = any(is_current) and all(is_current)
+    finding.fault_location = "unknown"
+    if finding.kind not in (FindingKind.LOST_WRITE, FindingKind.STALE_READ):
+        if is_stored:
+            finding.fault_location = "stored_bytes"
+        elif is_intact and not is_healing:  # a heal may have repaired the bytes since the read
+            finding.fault_location = "read_path"
+    elif any(is_current):
+        finding.kind, finding.may_be_lost = FindingKind.STALE_READ, False
+        if is_intact or is_healing:
+            finding.fault_location = "read_path"
+        elif is_stored and is_settled:
+            finding.fault_location = "stored_bytes"
+    elif is_stored and all(replica.state in ("wrong", "missing") for replica in finding.replicas):
+        finding.kind, finding.may_be_lost = FindingKind.LOST_WRITE, False
+        finding.fault_location = "stored_bytes"
+    else:
+        # Without replicas to look at, a write that is not served after the heal window is lost.
+        finding.may_be_lost = finding.source == "read"
+        finding.kind = FindingKind.STALE_READ if finding.may_be_lost else FindingKind.LOST_WRITE
+
+
+def refine_finding(finding: Finding) -> None:
+    """Correct the kind and the location by the finding's operations, and complete the summary."""
+    kind, explanation = refine_kind(finding), ""
+    if kind != finding.kind:
+        finding.kind, finding.may_be_lost = kind, False
+        if finding.source == "read":
+            explanation = f" The write that it returned {_WRITE_DEFECTS[kind]}."
+    if kind == FindingKind.REVERTED_WRITE:
+        finding.fault_location = "unknown"  # the earlier read may have been the wrong one
+    elif kind in (FindingKind.LOST_WRITE, FindingKind.STALE_READ) and _is_ordered_by_reads(finding):
+        if kind == FindingKind.LOST_WRITE:
+            finding.kind, finding.may_be_lost = FindingKind.STALE_READ, True
+            finding.fault_location = "unknown"
+        explanation = (
+            " The two writes overlapped, so only an earlier read shows their order, "
+            "and that read may have been the stale one."
+        )
+    elif finding.may_be_lost:
+        explanation = " The replicas do not show whether the newer content was stored."
+    elif kind == FindingKind.REFUSED_WRITE_APPLIED:
+        explanation += _explain_refused_request(finding)
+    finding.summary = (finding.summary or summarize_finding(finding)) + explanation
 
 
 def refine_kind(finding: Finding) -> FindingKind:
@@ -117,11 +179,55 @@ def _name_content(finding: Finding) -> str:
             return f"data of {run.file} at offset {run.offset} in {finding.file}"
         case FindingKind.FOREIGN_BLOCK:
             return f"data of another run ({origins['foreign'].run_id})"
-        case FindingKind.REFUSED_WRITE_APPLIED:
-            return f"{describe_stamp(finding.content)}, which was refused for a full disk"
-        case FindingKind.LATE_WRITE:
-            return f"{describe_stamp(finding.content)}, which landed after its write fence"
+        case FindingKind.REFUSED_WRITE_APPLIED | FindingKind.LATE_WRITE:
+            return f"{describe_stamp(finding.content)}, which {_WRITE_DEFECTS[finding.kind]}"
     return describe_stamp(finding.content)
+
+
+def _holds_found_bytes(finding: Finding, replica: ReplicaEvidence) -> bool:
+    if replica.state != "wrong" or not finding.found_stamps:
+        return False
+    return replica.found_bytes is None and replica.found_stamps == finding.found_stamps
+
+
+def _was_correct_at_read(finding: Finding, replica: ReplicaEvidence) -> bool:
+    """A write that overlaps the read may have replaced wrong bytes before they were looked at."""
+    if replica.state != "correct":
+        return False
+    if finding.source != "read" or len(finding.expected_stamps) == 1:
+        return True
+    sectors = replica.found_stamps[0]
+    stamp = make_stamp(sectors.writer or 0, sectors.sequence or 0)
+    if stamp <= PREFILL_STAMP:
+        return True
+    write = _find_write(finding.operations, stamp)
+    read = next(filter(finding.is_violating_read, finding.operations), None)
+    if read is None or write is None or write.outcome != "acknowledged" or write.end is None:
+        return False
+    return write.end < read.begin
+
+
+def _is_ordered_by_reads(finding: Finding) -> bool:
+    """Return whether no acknowledged write began after the write of the found stamp had ended."""
+    write = _find_write(finding.operations, finding.content)
+    if write is None:
+        return False
+    ends = [write.fence, write.end if write.outcome == "acknowledged" else None]
+    end = min((position for position in ends if position is not None), default=math.inf)
+    others = [item for item in finding.operations if item.outcome == "acknowledged"]
+    begins = [item.begin for item in others if item is not write]
+    return bool(begins) and max(begins) < end
+
+
+def _explain_refused_request(finding: Finding) -> str:
+    write = _find_write(finding.operations, finding.content)
+    if write is None or write.first_block is None or (write.block_count or 1) == 1:
+        return ""
+    return (
+        f" At least a part of that multi-block request ({write.block_count} blocks from block "
+        f"{write.first_block}) was applied. If the store does not promise to refuse a request as "
+        "a whole, set contract.atomic_refusal = false."
+    )
 
 
 def _find_write(operations: list[Operation], stamp: int) -> Operation | None:

@@ -8,6 +8,7 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable, Sequence
 
+from stamphunt.findings.content_changes import ContentChangeFilter
 from stamphunt.findings.ledger import BriefFindings, FindingLedger
 from stamphunt.findings.notes import (
     FindingNote,
@@ -16,11 +17,12 @@ from stamphunt.findings.notes import (
     partition_violations,
     split_into_notes,
 )
+from stamphunt.findings.requests import find_request
 from stamphunt.findings.violations import build_finding
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge.client import HistoryClient
 from stamphunt.judge.protocol import GET_EVENTS, EventBatch, EventRequest
-from stamphunt.judge.results import Note, Violation
+from stamphunt.judge.results import ContentChange, Note, Violation
 from stamphunt.model.findings import Finding
 from stamphunt.runtime.context import NodeContext
 
@@ -39,13 +41,16 @@ class FindingCollector:
         journal: JournalClient,
         investigate: Callable[[Violation], Awaitable[Finding]],
         is_durable: bool = True,
+        content_changes: ContentChangeFilter | None = None,
     ) -> None:
         """Without `is_durable`, the ledger starts empty and `report` journals nothing."""
+        self._spec = context.spec
         self._layout = context.spec.layout
         self._history = history
         self._journal = journal
         self._investigate = investigate
         self._is_durable = is_durable
+        self._content_changes = content_changes
         self._shards = range(self._layout.shard_count)
         self._handled_positions = [0 for _ in self._shards]
         self._complete_positions = [0 for _ in self._shards]
@@ -61,6 +66,8 @@ class FindingCollector:
         """Follow the judges until cancelled."""
         await self.load()
         async with asyncio.TaskGroup() as group:
+            if self._content_changes:
+                group.create_task(self._content_changes.run())
             for shard in self._shards:
                 group.create_task(self._follow_shard(shard))
 
@@ -132,12 +139,7 @@ class FindingCollector:
             batch = poll.result()
             backlog_seconds = max(backlog_seconds - (time.monotonic() - start), 0.0)
             start = time.monotonic()
-            violations = []
-            for event in batch.events:
-                if isinstance(event, Violation):
-                    violations.append(event)
-                elif isinstance(event, Note):  # a dead coordinator's note may be committed late
-                    self._apply_note(shard, decode_note(event.data))
+            violations = await self._select_violations(shard, batch)
             deadline = start + _MAX_BACKLOG_SECONDS - backlog_seconds
             await self._handle_violations(shard, violations, deadline)
             backlog_seconds += time.monotonic() - start
@@ -148,10 +150,24 @@ class FindingCollector:
                 )
                 self._progress.notify_all()
 
+    async def _select_violations(self, shard: int, batch: EventBatch) -> list[Violation]:
+        """Also apply the notes of `batch`: a dead coordinator's note may be committed late."""
+        violations, changes = [], []
+        for event in batch.events:
+            if isinstance(event, Violation):
+                violations.append(event)
+            elif isinstance(event, ContentChange):
+                changes.append(event)
+            else:
+                self._apply_note(shard, decode_note(event.data))
+        if self._content_changes:
+            violations += await self._content_changes.select_violations(shard, changes)
+        return sorted(violations, key=lambda item: item.position)
+
     async def _handle_violations(
         self, shard: int, violations: list[Violation], deadline: float
     ) -> None:
-        """Work in steps, so that findings appear early, and the ledger's room is up to date."""
+        """Work in steps, so that findings appear early and the ledger's capacity is current."""
         start = 0
         while start < len(violations):
             has_capacity = self.ledger.has_shared_capacity()
@@ -174,9 +190,13 @@ class FindingCollector:
     async def _create_finding(self, violation: Violation, deadline: float) -> Finding:
         async with self._slots:
             if time.monotonic() < deadline:
-                return await self._investigate(violation)
-            await asyncio.sleep(0)
-            return build_finding(self._layout, violation)
+                finding = await self._investigate(violation)
+            else:
+                await asyncio.sleep(0)
+                finding = build_finding(self._layout, violation)
+        if violation.reader:
+            finding.request = find_request(self._spec, violation.reader, finding.operations)
+        return finding
 
     async def _commit_note(self, shard: int, note: FindingNote) -> None:
         note.admit_findings(self.ledger)

@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct, json, structs
@@ -25,11 +26,17 @@ from stamphunt.model.scenario import Waiver
 
 MAX_DETAILED_FINDINGS = 10_000
 _MAX_DETAIL_BYTES = 256 << 20
-# A tenth of the room is reserved, so that one frequent cause cannot hide the others.
+# A tenth of the capacity is reserved, so that one frequent cause cannot hide the others.
 _SHARED_FRACTION = 0.9
 _RESERVED_PER_CAUSE = 5
 
-_Cause = tuple[FindingKind, FindingSource, tuple[str, ...]]
+_HEALABLE_KINDS = (FindingKind.REPLICA_MISMATCH, FindingKind.MISSING_REPLICA)
+
+
+class _Cause(NamedTuple):
+    kind: FindingKind
+    source: FindingSource
+    servers: tuple[str, ...]
 
 
 class BriefFindings(Struct):
@@ -40,6 +47,7 @@ class BriefFindings(Struct):
     servers: list[str]  # the replicas that were wrong
     addresses: Int64Array
     contents: Int64Array
+    may_be_lost: bool = False  # as in Finding
 
     def select_entries(self, mask: BoolArray | slice) -> "BriefFindings":
         return structs.replace(self, addresses=self.addresses[mask], contents=self.contents[mask])
@@ -50,7 +58,8 @@ class _CauseCounts:
     count: int = 0
     detailed_count: int = 0
     unclassified_count: int = 0
-    file_indexes: set[int] = field(default_factory=set)
+    counts_by_file: Counter[int] = field(default_factory=Counter)
+    replaceable: PairSet = field(default_factory=PairSet)  # also those that have been replaced
 
 
 def summarize_finding(finding: Finding) -> BriefFindings:
@@ -60,19 +69,25 @@ def summarize_finding(finding: Finding) -> BriefFindings:
         [item.server for item in finding.replicas if item.state in WRONG_REPLICA_STATES],
         np.array([finding.address], np.int64),
         np.array([finding.content], np.int64),
+        finding.may_be_lost and finding.kind == FindingKind.STALE_READ,
     )
 
 
 def _get_cause(brief: BriefFindings) -> _Cause:
-    return brief.kind, brief.source, tuple(sorted(brief.servers))
+    return _Cause(brief.kind, brief.source, tuple(sorted(brief.servers)))
 
 
 class FindingLedger:
-    """Two findings are equal if they agree in address, kind and content. The first one is kept."""
+    """Two findings are equal if they agree in address, kind and content. The first one is kept.
+
+    Better evidence replaces a finding with the same address and content: a `lost_write` replaces a
+    `stale_read` that `may_be_lost`, and a `late_heal` replaces the mismatch of the same servers.
+    """
 
     def __init__(self, layout: Layout, waivers: Iterable[Waiver] = ()) -> None:
         self._waivers = {waiver.kind: waiver.reason for waiver in waivers}
         self._keys: dict[FindingKind, PairSet] = defaultdict(PairSet)
+        self._unconfirmed_keys = PairSet()  # of findings that may be lost; not in `_keys`
         self._groups: dict[_Cause, _CauseCounts] = {}
         self._admitted_count = 0
         self._admitted_by_cause: Counter[_Cause] = Counter()
@@ -81,12 +96,16 @@ class FindingLedger:
             MAX_DETAILED_FINDINGS, _MAX_DETAIL_BYTES // (2 * layout.block_size + (16 << 10))
         )
         self._max_shared = int(self._max_detailed * _SHARED_FRACTION)
-        self.findings: list[Finding] = []
+        self._details: dict[tuple[FindingKind, int, int], Finding] = {}
         self.count = 0
         self.waived_count = 0
 
+    @property
+    def findings(self) -> list[Finding]:
+        return list(self._details.values())
+
     def admit_finding(self, finding: Finding) -> bool:
-        """Reserve room for the detail of `finding`, and return whether there was any.
+        """Reserve capacity for the detail of `finding`, and return whether there was any.
 
         The writer of a journal admits findings before it appends them, and readers keep all that
         it admitted. So which findings are detailed does not depend on the order of the shards.
@@ -102,35 +121,44 @@ class FindingLedger:
         return True
 
     def add_finding(self, finding: Finding, is_admitted: bool = False) -> bool:
-        """Return whether `finding` is new. Without room for its detail, it is only counted."""
+        """Return whether `finding` is new. Beyond the capacity for details, it is only counted."""
         brief = summarize_finding(finding)
         if not self.add_brief(brief, has_operations=bool(finding.operations)):
             return False
-        if (is_admitted or self.admit_finding(finding)) and len(self.findings) < self._max_detailed:
+        if (is_admitted or self.admit_finding(finding)) and len(self._details) < self._max_detailed:
             self._groups[_get_cause(brief)].detailed_count += 1
-            self.findings.append(structs.replace(finding, waiver=self._waivers.get(finding.kind)))
+            finding = structs.replace(finding, waiver=self._waivers.get(finding.kind))
+            self._details[finding.kind, finding.address, finding.content] = finding
         return True
 
     def add_brief(self, brief: BriefFindings, has_operations: bool = False) -> int:
         """Return the number of new findings."""
-        is_new = self._get_keys(brief.kind).add(brief.addresses, brief.contents)
-        addresses = brief.addresses[is_new]
-        if len(addresses):
-            group = self._groups.setdefault(_get_cause(brief), _CauseCounts())
-            group.count += len(addresses)
-            group.file_indexes.update(np.unique(addresses >> FILE_SHIFT).tolist())
-            if not has_operations and self._may_hide_unwaived_kind(brief):
-                # Zeros and the prefill stamp belong to no refused or unknown write.
-                group.unclassified_count += int((brief.contents[is_new] > PREFILL_STAMP).sum())
-            self.count += len(addresses)
-            self.waived_count += len(addresses) if brief.kind in self._waivers else 0
-        return len(addresses)
+        brief = brief.select_entries(self.select_new(brief.kind, brief.addresses, brief.contents))
+        keys = self._get_keys(brief.kind)
+        if brief.may_be_lost:
+            keys, lost_keys = self._unconfirmed_keys, self._keys[FindingKind.LOST_WRITE]
+            brief = brief.select_entries(lost_keys.select_new(brief.addresses, brief.contents))
+        if not len(brief.addresses):
+            return 0
+        self._remove_replaced_findings(brief)
+        keys.add(brief.addresses, brief.contents)
+        group = self._groups.setdefault(_get_cause(brief), _CauseCounts())
+        if brief.may_be_lost or brief.kind in _HEALABLE_KINDS:
+            group.replaceable.add(brief.addresses, brief.contents)
+        if not has_operations and not brief.may_be_lost and self._may_hide_write_kind(brief):
+            # Zeros and the prefill stamp belong to no refused or unknown write.
+            group.unclassified_count += int((brief.contents > PREFILL_STAMP).sum())
+        self._update_counts(_get_cause(brief), brief.addresses, brief.may_be_lost, sign=1)
+        return len(brief.addresses)
 
     def select_new(
         self, kind: FindingKind, addresses: Int64Array, contents: Int64Array
     ) -> BoolArray:
         """Mark the first occurrence of each finding that the ledger does not have."""
-        return self._get_keys(kind).select_new(addresses, contents)
+        is_new = self._get_keys(kind).select_new(addresses, contents)
+        if kind == FindingKind.STALE_READ:
+            is_new &= ~self._unconfirmed_keys.select_present(addresses, contents)
+        return is_new
 
     def get_detail_capacity(
         self, kind: FindingKind, source: FindingSource, servers: Sequence[str]
@@ -158,13 +186,14 @@ class FindingLedger:
                 source=source,
                 servers=list(servers),
                 count=group.count,
-                file_count=len(group.file_indexes),
+                file_count=len(+group.counts_by_file),
                 waiver=self._waivers.get(kind),
-                unclassified_count=group.unclassified_count,
+                unclassified_count=min(group.unclassified_count, group.count),
             )
             for (kind, source, servers), group in sorted(
                 self._groups.items(), key=lambda item: (-item[1].count, item[0])
             )
+            if group.count
         ]
 
     def get_sorted_findings(self) -> list[Finding]:
@@ -180,7 +209,42 @@ class FindingLedger:
             stream.writelines(json.encode(item) + b"\n" for item in self.get_sorted_findings())
         temporary_path.replace(path)
 
-    def _may_hide_unwaived_kind(self, brief: BriefFindings) -> bool:
+    def _remove_replaced_findings(self, brief: BriefFindings) -> None:
+        """Each entry of `brief` is new, so no finding is removed twice."""
+        is_loss = brief.kind == FindingKind.LOST_WRITE
+        if brief.kind == FindingKind.LATE_HEAL:
+            causes = [_get_cause(brief)._replace(kind=kind) for kind in _HEALABLE_KINDS]
+        elif (
+            is_loss and self._unconfirmed_keys.select_present(brief.addresses, brief.contents).any()
+        ):
+            causes = [cause for cause in self._groups if cause.kind == FindingKind.STALE_READ]
+        else:
+            return
+        for cause in self._groups.keys() & causes:
+            group = self._groups[cause]
+            replaced = brief.select_entries(
+                group.replaceable.select_present(brief.addresses, brief.contents)
+            )
+            self._update_counts(cause, replaced.addresses, may_be_lost=is_loss, sign=-1)
+            for key in zip(replaced.addresses.tolist(), replaced.contents.tolist(), strict=True):
+                group.detailed_count -= self._details.pop((cause.kind, *key), None) is not None
+
+    def _update_counts(
+        self, cause: _Cause, addresses: Int64Array, may_be_lost: bool, sign: int
+    ) -> None:
+        group, change = self._groups[cause], sign * len(addresses)
+        files, counts = np.unique(addresses >> FILE_SHIFT, return_counts=True)
+        group.counts_by_file.update(
+            dict(zip(files.tolist(), (sign * counts).tolist(), strict=True))
+        )
+        group.count += change
+        self.count += change
+        if cause.kind in self._waivers:
+            self.waived_count += change
+            if may_be_lost and FindingKind.LOST_WRITE not in self._waivers:
+                group.unclassified_count += change
+
+    def _may_hide_write_kind(self, brief: BriefFindings) -> bool:
         """The judge tells WRITE_KINDS from STALE_KINDS itself. The audit needs the operations."""
         return (
             brief.source != "read"
@@ -190,7 +254,7 @@ class FindingLedger:
         )
 
     def _get_used_capacity(self) -> int:
-        return max(self._admitted_count, len(self.findings))
+        return max(self._admitted_count, len(self._details))
 
     def _get_keys(self, kind: FindingKind) -> PairSet:
         """A stale read equals the lost write of the same content, unless only one is waived."""

@@ -12,6 +12,7 @@ import zstandard
 from msgspec import Struct
 
 from stamphunt.findings.ledger import BriefFindings, FindingLedger, summarize_finding
+from stamphunt.findings.violations import get_proven_kind
 from stamphunt.judge.results import Violation
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.findings import Finding, FindingKind
@@ -36,7 +37,7 @@ class FindingNote(Struct, kw_only=True):
     handled_position: int = 0
 
     def admit_findings(self, ledger: FindingLedger) -> None:
-        """Drop the findings that `ledger` has, and the detail of those that it has no room for."""
+        """Drop the findings that `ledger` has, and the detail of those beyond its capacity."""
         findings, self.findings = self.findings, []
         for finding in findings:
             brief = summarize_finding(finding)
@@ -96,21 +97,22 @@ def summarize_violations(violations: Sequence[Violation]) -> BriefFindings:
     """`violations` have one kind, and there is at least one."""
     addresses = np.array([item.address for item in violations], np.int64)
     contents = np.array([item.content for item in violations], np.int64)
-    return BriefFindings(violations[0].kind, "read", [], addresses, contents)
+    kind, may_be_lost = get_proven_kind(violations[0]), violations[0].kind == FindingKind.LOST_WRITE
+    return BriefFindings(kind, "read", [], addresses, contents, may_be_lost)
 
 
 def partition_violations(
     ledger: FindingLedger, violations: Iterable[Violation]
 ) -> tuple[list[Violation], list[BriefFindings]]:
-    """Return the new violations that `ledger` has room to detail, and the other new ones."""
+    """Return the new violations that `ledger` can keep in detail, and the other new ones."""
     by_kind: dict[FindingKind, list[Violation]] = defaultdict(list)
     for violation in violations:
         by_kind[violation.kind].append(violation)
     detailed, brief = [], []
-    for kind, items in by_kind.items():
+    for items in by_kind.values():
         summary = summarize_violations(items)
-        is_new = ledger.select_new(kind, summary.addresses, summary.contents)
-        indexes = np.flatnonzero(is_new)[: ledger.get_detail_capacity(kind, "read", [])]
+        is_new = ledger.select_new(summary.kind, summary.addresses, summary.contents)
+        indexes = np.flatnonzero(is_new)[: ledger.get_detail_capacity(summary.kind, "read", [])]
         detailed += [items[index] for index in indexes.tolist()]
         is_new[indexes] = False
         brief.append(summary.select_entries(is_new))

@@ -31,6 +31,11 @@ def describe_stamp(stamp: int) -> str:
     return "write {}:{}".format(*split_stamp(stamp))
 
 
+def get_proven_kind(violation: Violation) -> FindingKind:
+    """A read alone proves that older content was served. Only the replicas can prove a loss."""
+    return FindingKind.STALE_READ if violation.kind == FindingKind.LOST_WRITE else violation.kind
+
+
 def summarize_file_defect(layout: Layout, address: int, content: int) -> str:
     """Return one sentence for a client's observation of `content`, which has `Defect.FILE`."""
     if content == FILE_NOT_FOUND:
@@ -52,7 +57,7 @@ def summarize_violation(violation: Violation, found: str, witness: str | None) -
         case FindingKind.REVERTED_WRITE:
             reason = f"although an earlier read had seen {witness or 'another write'} replace it"
         case FindingKind.LATE_WRITE:
-            reason = f"which landed after its write fence, over {witness or 'a later write'}"
+            reason = f"which landed after its write fence, over {witness or 'other content'}"
         case FindingKind.REFUSED_WRITE_APPLIED:
             reason = "although the store refused that write"
         case _:
@@ -78,7 +83,8 @@ def build_finding(
     if violation.kind in FILE_KINDS:
         summary = summarize_file_defect(layout, address, content)
     return Finding(
-        kind=violation.kind,
+        kind=get_proven_kind(violation),
+        may_be_lost=violation.kind == FindingKind.LOST_WRITE,
         file=layout.get_path(file_index),
         block=block,
         expected_stamps=list(map(decode_stamp, violation.expected)),

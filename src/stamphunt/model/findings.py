@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from stamphunt.model.content import FILE_NOT_FOUND, Defect, get_defect
 from stamphunt.model.timeline import FaultEvent
+from stamphunt.model.timing import OperationTiming, OrderProof
 
 
 class FindingKind(StrEnum):
@@ -103,6 +104,7 @@ class Operation(Struct, kw_only=True):
     # The blocks of the whole request. None in the findings of version 0.1.
     first_block: int | None = None
     block_count: int | None = None
+    timing: OperationTiming | None = None
 
 
 class ClientRequest(Struct, kw_only=True):
@@ -125,18 +127,23 @@ class Finding(Struct, kw_only=True):
     summary: str  # one sentence: what is wrong, and why the history forbids it
     source: FindingSource
     fault_location: Literal["stored_bytes", "read_path", "unknown"] = "unknown"
+    may_be_lost: bool = False  # of `stale_read`: no replica was seen to hold the newer content
     served_by: str | None = None  # the server that answered the read, where the store tells
     request: ClientRequest | None = None  # None for a finding of the replica audit
     found_size: int | None = None  # of `wrong_size`: the file's size in bytes, if it is known
     heal_seconds: float | None = None  # of `late_heal`: the measured time until the replica healed
     first_wrong_byte: int | None = None  # offset in the block, against the nearest expected stamp
     operations: list[Operation] = []
+    order_proof: OrderProof | None = None
     faults: list[FaultEvent] = []
     waiver: str | None = None  # the reason, if the scenario waives this kind
     seconds: float = 0.0  # run seconds at which it was reported
     position: int = 0  # of the violating record, or the audit's generation
     address: int = 0
     content: int = 0  # content ID of found_bytes
+
+    def is_violating_read(self, operation: Operation) -> bool:
+        return self.source == operation.type == "read" and operation.end == self.position
 
 
 class FindingGroup(Struct, kw_only=True):
@@ -148,7 +155,7 @@ class FindingGroup(Struct, kw_only=True):
     count: int
     file_count: int
     waiver: str | None = None
-    # Waived findings whose write was not looked up, so that they may be of an unwaived kind.
+    # Waived findings that may be of an unwaived kind, because evidence is missing.
     unclassified_count: int = 0
 
     def describe_cause(self) -> str:
@@ -160,7 +167,11 @@ def describe_unclassified(groups: Iterable[FindingGroup]) -> list[str]:
     """Return the reasons why the waivers may not cover all findings."""
     return [
         f"{group.unclassified_count:,} of the waived {group.describe_cause()} may be "
-        f"{' or '.join(WRITE_KINDS)}: their writes were not looked up"
+        + (
+            f"{FindingKind.LOST_WRITE}: no replica was seen to hold the newer content"
+            if (group.kind, group.source) == (FindingKind.STALE_READ, "read")
+            else f"{' or '.join(WRITE_KINDS)}: their writes were not looked up"
+        )
         for group in groups
         if group.unclassified_count
     ]

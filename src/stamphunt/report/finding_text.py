@@ -15,8 +15,8 @@ from stamphunt.model.findings import (
 from stamphunt.report.verdict_text import SOURCE_NAMES, describe_fault, join_limited
 
 KIND_MEANINGS = {
-    FindingKind.LOST_WRITE: "Older content or zeros after an acknowledged write.",
-    FindingKind.STALE_READ: "A read returned older content, although the newer content is stored.",
+    FindingKind.LOST_WRITE: "The store holds older content or zeros after an acknowledged write.",
+    FindingKind.STALE_READ: "A read returned older content. A loss of stored data is not proven.",
     FindingKind.REVERTED_WRITE: "Content that a read had returned was replaced by older content.",
     FindingKind.TORN_BLOCK: "The block mixes sectors of different writes.",
     FindingKind.MISDIRECTED_BLOCK: "Data that was written to another offset or file.",
@@ -97,11 +97,6 @@ def list_operations(operations: Sequence[Operation]) -> list[str]:
     return [f"{format_interval(item):<{width}} {describe_operation(item)}" for item in operations]
 
 
-def is_violating_read(finding: Finding, operation: Operation) -> bool:
-    is_read = finding.source == "read" and operation.type == "read"
-    return is_read and operation.end == finding.position
-
-
 def select_operations(finding: Finding, limit: int) -> list[Operation]:
     """Keep the violating read and the found and expected writes, then the nearest others."""
     found, expected = set(map(get_stamp, finding.found_stamps)), set(finding.expected_stamps)
@@ -109,7 +104,7 @@ def select_operations(finding: Finding, limit: int) -> list[Operation]:
     def get_priority(operation: Operation) -> tuple[bool, bool, bool, int]:
         stamp = get_stamp(operation) if operation.type == "write" else None
         return (
-            not is_violating_read(finding, operation),
+            not finding.is_violating_read(operation),
             stamp not in found,
             stamp not in expected,
             abs(operation.begin - finding.position),
@@ -149,6 +144,7 @@ def describe_finding(finding: Finding) -> list[str]:
         "Request": [describe_request(finding.request)] if finding.request else [],
         "Replicas": [f"{item.server} {describe_replica(item)}" for item in finding.replicas],
         "History": list_operations(operations),
+        "Order": [finding.order_proof.describe_proof()] if finding.order_proof else [],
         "Faults": [describe_fault(event) for event in finding.faults[-_MAX_FAULTS:]],
         "Waived": [finding.waiver or ""],
     }

@@ -98,7 +98,7 @@ def build_finding_view(layout: Layout, finding: Finding) -> FindingView:
 def _build_bar(finding: Finding, operation: Operation, xs: dict[int, float]) -> OperationBar:
     style: str = "read" if operation.type == "read" else operation.outcome
     note, possible_end_x = "", None
-    if text.is_violating_read(finding, operation):
+    if finding.is_violating_read(operation):
         style, note = "violation", "violation"
     elif operation.type == "write":
         stamp = text.get_stamp(operation)

@@ -1,0 +1,101 @@
+"""Decides whether an unknown write appeared or disappeared after its heal window.
+
+Replicas may disagree about an unknown write until they have healed, and a later fault may undo a
+write that never became durable. So a change of content is a violation only if both of its reads
+began a heal window after the block's last write fence and after the last fault of its replica set.
+"""
+
+import asyncio
+import bisect
+from collections.abc import Awaitable, Callable, Sequence
+from typing import NamedTuple
+
+from stamphunt.judge.client import HistoryClient
+from stamphunt.judge.results import ContentChange, Violation
+from stamphunt.model.findings import FindingKind
+from stamphunt.model.run import RunSpec
+from stamphunt.model.timeline import FaultView
+
+_SAMPLES_PER_HEAL_WINDOW = 8
+_MIN_INTERVAL_SECONDS = 0.25
+_MAX_INTERVAL_SECONDS = 5.0
+_MAX_SAMPLES = 512
+
+
+class _ClockSample(NamedTuple):
+    """A generation, and run seconds that enclose it."""
+
+    positions: list[int]
+    earliest_seconds: float
+    latest_seconds: float
+
+
+class ContentChangeFilter:
+    def __init__(
+        self,
+        spec: RunSpec,
+        history: HistoryClient,
+        faults: FaultView,
+        get_servers: Callable[[int], Awaitable[list[int]]],
+    ) -> None:
+        """`get_servers` returns the replica set of an address, or no server if it is unknown."""
+        self._contract = spec.contract
+        self._history = history
+        self._faults = faults
+        self._get_servers = get_servers
+        self._samples: list[_ClockSample] = []
+
+    async def run(self) -> None:
+        """Relate positions to run seconds. Under `linearizable`, the judge decides by itself."""
+        interval = self._contract.heal_window / _SAMPLES_PER_HEAL_WINDOW
+        while self._contract.consistency == "regular":
+            await self.take_sample()
+            await asyncio.sleep(min(max(interval, _MIN_INTERVAL_SECONDS), _MAX_INTERVAL_SECONDS))
+
+    async def take_sample(self) -> None:
+        earliest_seconds = self._faults.get_time()
+        positions = await self._history.take_generation()
+        self._samples.append(_ClockSample(positions, earliest_seconds, self._faults.get_time()))
+        if len(self._samples) > _MAX_SAMPLES:
+            del self._samples[1 : _MAX_SAMPLES // 2 : 2]  # this only widens the bounds of old times
+
+    async def select_violations(
+        self, shard: int, changes: Sequence[ContentChange]
+    ) -> list[Violation]:
+        violations, is_refreshed = [], False
+        for change in changes:
+            following = self._count_samples_before(shard, change.changed_position + 1)
+            preceding = self._count_samples_before(shard, change.first_begin) - 1
+            if following > preceding:
+                continue
+            fenced_seconds = self._samples[following].latest_seconds
+            read_seconds = self._samples[preceding].earliest_seconds
+            if read_seconds <= fenced_seconds + self._contract.heal_window:
+                continue
+            if not is_refreshed:
+                await self._faults.refresh()
+                is_refreshed = True
+            if read_seconds > await self._find_heal_deadline(change.address, fenced_seconds):
+                violations.append(_create_violation(change))
+        return violations
+
+    def _count_samples_before(self, shard: int, position: int) -> int:
+        return bisect.bisect_left(self._samples, position, key=lambda item: item.positions[shard])
+
+    async def _find_heal_deadline(self, address: int, fenced_seconds: float) -> float:
+        servers, health = await self._get_servers(address) or None, self._faults.health
+        deadline = health.compute_deadline(servers, fenced_seconds, self._contract.heal_window)
+        return max(deadline, health.get_heal_deadline(servers))
+
+
+def _create_violation(change: ContentChange) -> Violation:
+    return Violation(
+        position=change.position,
+        address=change.address,
+        kind=FindingKind.LATE_WRITE if change.is_unacknowledged else FindingKind.REVERTED_WRITE,
+        content=change.content,
+        expected=[change.previous_content],
+        reader=change.reader,
+        read_begin=change.read_begin,
+        witness=change.previous_content,
+    )

@@ -1,0 +1,108 @@
+"""A finding states a kind and a location only if its evidence proves them."""
+
+import pytest
+
+from stamphunt.findings.classification import describe_replica, locate_fault, refine_finding
+from stamphunt.findings.violations import build_finding
+from stamphunt.judge.results import Violation
+from stamphunt.model.content import make_stamp, split_stamp
+from stamphunt.model.findings import FindingKind, Operation
+from stamphunt.stamp.blocks import generate_block, identify_bytes
+from tests.support.judge_histories import LAYOUT
+
+OLD, NEW, OTHER = (make_stamp(2, sequence) for sequence in (1, 2, 3))
+CORRUPT_BYTES = b"x" * LAYOUT.block_size
+CORRUPT = identify_bytes(LAYOUT, 0, CORRUPT_BYTES)
+CURRENT, STALE = ("correct", NEW), ("wrong", OLD)
+
+
+def make_write(stamp, begin, end, outcome="acknowledged", **fields):
+    writer, sequence = split_stamp(stamp)
+    return Operation(
+        type="write",
+        writer=writer,
+        sequence=sequence,
+        begin=begin,
+        end=end,
+        outcome=outcome,
+        **fields,
+    )
+
+
+WRITES = [make_write(OLD, 1, 2), make_write(NEW, 3, 4)]
+
+
+def investigate_read(replicas, writes=WRITES, is_healing=False, is_settled=False, **fields):
+    """The read lasts from position 10 to 20."""
+    fields = {"kind": FindingKind.LOST_WRITE, "content": OLD, "expected": [NEW], **fields}
+    violation = Violation(position=20, address=0, reader=make_stamp(3, 1), read_begin=10, **fields)
+    finding = build_finding(LAYOUT, violation, writes)
+    for index, (state, content) in enumerate(replicas):
+        data = CORRUPT_BYTES if content < 0 else generate_block(LAYOUT, 0, content)
+        finding.replicas.append(describe_replica(LAYOUT, finding, str(index), state, content, data))
+    locate_fault(finding, is_healing, is_settled)
+    refine_finding(finding)
+    return finding
+
+
+def get_statement(finding):
+    return finding.kind, finding.fault_location, finding.may_be_lost
+
+
+@pytest.mark.parametrize(
+    ("replicas", "options", "expected"),
+    [
+        ([STALE] * 3, {}, ("lost_write", "stored_bytes", False)),
+        ([CURRENT] * 3, {}, ("stale_read", "read_path", False)),
+        ([CURRENT, STALE], {}, ("stale_read", "unknown", False)),
+        ([CURRENT, STALE], {"is_healing": True}, ("stale_read", "read_path", False)),
+        ([CURRENT, STALE], {"is_settled": True}, ("stale_read", "stored_bytes", False)),
+        ([("overwritten", OTHER)] * 3, {}, ("stale_read", "unknown", True)),
+        ([STALE, ("overwritten", OTHER)], {}, ("stale_read", "unknown", True)),
+        ([STALE, ("unreachable", 0)], {}, ("stale_read", "unknown", True)),
+        ([], {}, ("stale_read", "unknown", True)),
+    ],
+)
+def test_older_content_is_a_loss_only_if_no_replica_has_the_write(replicas, options, expected):
+    assert get_statement(investigate_read(replicas, **options)) == expected
+
+
+def test_write_during_the_read_does_not_prove_that_the_earlier_one_was_stored():
+    writes = [*WRITES, make_write(OTHER, 12, 22)]
+    finding = investigate_read([("correct", OTHER)] * 3, writes, expected=[NEW, OTHER])
+    assert get_statement(finding) == ("stale_read", "unknown", True)
+    finding = investigate_read([CURRENT] * 3, writes, expected=[NEW, OTHER])
+    assert get_statement(finding) == ("stale_read", "read_path", False)
+
+
+def test_stored_bytes_are_not_blamed_if_an_earlier_read_may_have_been_wrong():
+    finding = investigate_read([STALE] * 3, [make_write(OLD, 1, 3), make_write(NEW, 2, 4)])
+    assert get_statement(finding) == ("stale_read", "unknown", True)
+    assert "The two writes overlapped" in finding.summary
+    finding = investigate_read([STALE] * 3, kind=FindingKind.REVERTED_WRITE)
+    assert get_statement(finding) == ("reverted_write", "unknown", False)
+
+
+@pytest.mark.parametrize(
+    ("replicas", "is_healing", "location"),
+    [
+        ([CURRENT, ("wrong", CORRUPT)], False, "stored_bytes"),
+        ([CURRENT, CURRENT], False, "read_path"),
+        ([CURRENT, CURRENT], True, "unknown"),
+        ([CURRENT, STALE], True, "unknown"),
+    ],
+)
+def test_stored_bytes_are_blamed_only_if_a_replica_holds_what_was_read(
+    replicas, is_healing, location
+):
+    fields = {"kind": FindingKind.CORRUPT_BLOCK, "content": CORRUPT, "found_bytes": CORRUPT_BYTES}
+    assert investigate_read(replicas, is_healing=is_healing, **fields).fault_location == location
+
+
+@pytest.mark.parametrize("block_count", [1, 6])
+def test_refused_multi_block_request_is_named(block_count):
+    writes = [make_write(OLD, 5, 6, "refused", first_block=0, block_count=block_count), WRITES[1]]
+    finding = investigate_read([STALE], writes, kind=FindingKind.REFUSED_WRITE_APPLIED)
+    assert get_statement(finding) == ("refused_write_applied", "stored_bytes", False)
+    for text in ("a part of that multi-block request (6 blocks from block 0)", "atomic_refusal"):
+        assert (text in finding.summary) == (block_count > 1)
