@@ -63,15 +63,15 @@ def test_stale_read_equals_lost_write_unless_only_one_is_waived():
         assert ledger.findings[0].waiver == ("known" if waivers else None)
 
 
-def test_frequent_cause_leaves_room_for_a_new_one(tmp_path):
+def test_frequent_cause_leaves_capacity_for_a_new_one(tmp_path):
     ledger = FindingLedger(structs.replace(LAYOUT, block_size=1 << 20))
     for address in range(500):
         ledger.add_finding(make_finding(address))
     assert ledger.count == 500
     assert len(ledger.findings) * (2 << 20) <= 256 << 20
-    assert ledger.get_detail_capacity(FindingKind.LOST_WRITE, "read", ["server-0"]) == 0
-    assert ledger.get_detail_capacity(FindingKind.LOST_WRITE, "read", []) == 0
-    assert ledger.get_detail_capacity(FindingKind.LOST_WRITE, "read", ["server-1"]) > 0
+    assert ledger.get_detail_capacity(FindingKind.LOST_WRITE, "audit", ["server-0"]) == 0
+    assert ledger.get_detail_capacity(FindingKind.LOST_WRITE, "audit", []) == 0
+    assert ledger.get_detail_capacity(FindingKind.LOST_WRITE, "audit", ["server-1"]) > 0
     rare = make_finding(500, server="server-1")
     ledger.add_finding(rare)
     ledger.write_jsonl(tmp_path / "findings.jsonl")
