@@ -200,6 +200,9 @@ async def test_export_and_check_agree_with_the_run(tmp_path, consistency):
     directory, _ = await save_run(tmp_path, record_random_history, consistency)
     saved, exported = check_saved_run(directory), check_export(directory, consistency)
     assert len({item.kind for item in saved.findings}) >= 6 + (consistency == "linearizable")
+    for item in saved.findings:
+        if item.may_be_lost:  # a file has one kind for all older content
+            item.kind = "lost_write"
     assert sorted((f.file, f.block, f.kind, f.found_value) for f in exported.findings) == sorted(
         (f.file, f.block, f.kind, f.content) for f in saved.findings
     )
