@@ -62,8 +62,8 @@ def remove_sync(monkeypatch, owner, method_name):
     monkeypatch.setattr(owner, method_name, call_without_sync)
 
 
-def test_simulation_fails_without_fencing(monkeypatch):
-    monkeypatch.setattr(Replica, "fence_epochs", lambda *_: None)
+def test_simulation_fails_without_locking(monkeypatch):
+    monkeypatch.setattr(Replica, "lock_epochs", lambda *_: None)
     assert_some_schedule_fails()
 
 

@@ -6,6 +6,7 @@ It holds `manifest.json` and chunk files, each named after the position of its f
 import asyncio
 import os
 from bisect import bisect_right
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -39,7 +40,11 @@ class _LogManifest(msgspec.Struct):
 
 
 async def write_archive(
-    client: JournalClient, shard: int, end_position: int, directory: Path
+    client: JournalClient,
+    shard: int,
+    end_position: int,
+    directory: Path,
+    add_bytes: Callable[[int], None] = lambda _: None,
 ) -> None:
     """Save the committed positions [0, `end_position`). The manifest is written last."""
     directory.mkdir(parents=True, exist_ok=True)
@@ -55,6 +60,7 @@ async def write_archive(
                 chunk = await client.read(shard, position, limit - position, wait_seconds=1.0)
                 parts.append(chunk.records.tobytes())
                 position += len(chunk.records)
+                add_bytes(chunk.records.nbytes)
         except HistoryLostError as error:
             resume_position = error.resume_position
         if position > start:

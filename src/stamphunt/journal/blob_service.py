@@ -4,6 +4,7 @@ import asyncio
 import logging
 import secrets
 from contextlib import closing, suppress
+from typing import NamedTuple
 
 from msgspec import json
 from xxhash import xxh3_128
@@ -13,6 +14,8 @@ from stamphunt.journal.blobs import (
     KEY_PREFIX,
     PIECE_BYTES,
     PUT_PIECE,
+    REMOVE_BLOB,
+    REPAIR_KEY,
     Blob,
     BlobStore,
     Piece,
@@ -22,7 +25,7 @@ from stamphunt.journal.peers import Peers
 from stamphunt.journal.repair import select_holders
 from stamphunt.journal.settings import Settings
 from stamphunt.journal.volume import Volume
-from stamphunt.metadata.store import MetadataUnavailableError
+from stamphunt.metadata.store import ABSENT, MetadataUnavailableError
 from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.method import RemoteError, RpcError
 
@@ -31,6 +34,17 @@ logger = logging.getLogger(__name__)
 DIRECTORY = "blobs"
 
 _UPLOAD_TIMEOUT_SECONDS = 60.0
+# In units of `repair_seconds`: until the next review, and after one that left a blob uncopied.
+_REVIEW_INTERVAL_FACTOR = 120
+_RETRY_INTERVAL_FACTOR = 4
+
+
+class _RepairConditions(NamedTuple):
+    """A change of any of these may leave a blob without one of its copies."""
+
+    request_version: int
+    incarnations: dict[int, int]  # of the reachable nodes
+    replaced_nodes: list[int]
 
 
 class BlobService:
@@ -45,19 +59,39 @@ class BlobService:
         self._upload_times: dict[str, float] = {}  # of the last piece, by temporary file name
         self._verified: set[str] = set()  # file names
         context.network.register(PUT_PIECE, lambda piece, _: self._put_piece(piece))
+        context.network.register(REMOVE_BLOB, lambda blob, _: self._remove_file(blob.file_name))
         context.network.register(
             GET_PIECE, lambda request, _: volume.run(self._read_piece, *request)
         )
 
     async def run_repairs(self) -> None:
+        """A review reads the keys of all blobs, so it needs a cause, or else is rare."""
+        loop = asyncio.get_running_loop()
+        reviewed: _RepairConditions | None = None
+        next_review_time = 0.0
         while True:
             await asyncio.sleep(self._settings.repair_seconds)
             try:
-                await self._repair_blobs()
+                conditions = await self._get_conditions()
+                if conditions != reviewed or loop.time() >= next_review_time:
+                    is_complete = await self._review_blobs()
+                    factor = _REVIEW_INTERVAL_FACTOR if is_complete else _RETRY_INTERVAL_FACTOR
+                    reviewed = conditions
+                    next_review_time = loop.time() + factor * self._settings.repair_seconds
             except (MetadataUnavailableError, OSError) as error:
                 logger.info("cannot repair blobs: %s", error)
 
-    async def _repair_blobs(self) -> None:
+    async def _get_conditions(self) -> _RepairConditions:
+        peers, request = self._peers, await self._metadata.get(REPAIR_KEY)
+        limit = self._settings.replacement_seconds
+        return _RepairConditions(
+            request.version if request else ABSENT,
+            {node: status.incarnation for node, status in peers.statuses.items()},
+            [node for node in range(peers.node_count) if peers.get_silent_seconds(node) >= limit],
+        )
+
+    async def _review_blobs(self) -> bool:
+        """Return whether this node now has every blob that it should hold."""
         # The files are listed first: a key precedes its content, so each live file has its key.
         file_names = await self._volume.run(self._volume.list_directory, DIRECTORY)
         entries = (await self._metadata.get_prefix(KEY_PREFIX)).values()
@@ -70,28 +104,35 @@ class BlobService:
         self._verified.intersection_update(blobs)
         for name in file_names:
             if name not in blobs and name not in self._upload_times:
-                await self._volume.run(self._volume.remove_file, f"{DIRECTORY}/{name}")
+                await self._remove_file(name)
+        present_names, is_complete = set(file_names), True
         for name, blob in blobs.items():
             ranking = blob.rank_holders(self._peers.node_count)
             if self._peers.own_index not in select_holders(ranking, self._peers, self._settings):
                 continue
-            if name in file_names and (
+            if name in present_names and (
                 name in self._verified or await self._volume.run(self._is_intact, name, blob)
             ):
                 self._verified.add(name)
             else:
-                await self._copy_blob(blob)
+                is_complete &= await self._copy_blob(blob)
+        return is_complete
 
-    async def _copy_blob(self, blob: Blob) -> None:
+    async def _copy_blob(self, blob: Blob) -> bool:
         upload_id = secrets.randbits(63)
         for node in list(self._peers.statuses):
             with suppress(RpcError):
-                return await self._store.download_blob(
+                await self._store.download_blob(
                     node,
                     blob,
                     lambda offset, data: self._put_piece(Piece(blob, upload_id, offset, data)),
                 )
-        return None
+                return True
+        return False
+
+    async def _remove_file(self, name: str) -> None:
+        self._verified.discard(name)
+        await self._volume.run(self._volume.remove_file, f"{DIRECTORY}/{name}")
 
     async def _put_piece(self, piece: Piece) -> None:
         name = f"{piece.blob.file_name}.{piece.upload_id}"

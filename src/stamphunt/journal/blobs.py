@@ -1,7 +1,8 @@
 """Immutable named files, replicated on the history nodes.
 
 The metadata key `journal/blobs/NAME` says that a blob exists, and holds its size and checksum. It
-is written before the content, and nodes remove content that no key refers to.
+is written before the content, and nodes remove content that no key refers to. A change of the
+key `journal/blob-repair` tells the nodes that some blob lacks a copy.
 """
 
 import asyncio
@@ -26,6 +27,7 @@ __all__ = ["Blob", "BlobMismatchError", "BlobStore", "BlobUnavailableError", "ha
 logger = logging.getLogger(__name__)
 
 KEY_PREFIX = "journal/blobs/"
+REPAIR_KEY = "journal/blob-repair"
 PIECE_BYTES = 1 << 20
 
 _PROBE_TIMEOUT_SECONDS = 0.5
@@ -58,6 +60,7 @@ PUT_PIECE: Method[Piece, None] = Method("journal.put_blob_piece", Piece, None)
 GET_PIECE: Method[tuple[Blob, int], bytes] = Method(
     "journal.get_blob_piece", tuple[Blob, int], bytes
 )
+REMOVE_BLOB: Method[Blob, None] = Method("journal.remove_blob", Blob, None)
 
 
 class BlobStore:
@@ -86,6 +89,8 @@ class BlobStore:
                 results = zip(targets, await asyncio.gather(*uploads), strict=True)
                 holders += [node for node, is_stored in results if is_stored]
             if len(holders) >= MINIMUM_COPY_COUNT:
+                if len(holders) < COPY_COUNT:
+                    await retry_until_available(lambda: self._metadata.put(REPAIR_KEY, b""))
                 return
             if await asyncio.to_thread(hash_file, path) != (blob.checksum, blob.size):
                 raise BlobMismatchError(f"{path} does not match {blob}")
@@ -112,8 +117,13 @@ class BlobStore:
         raise BlobUnavailableError(f"no reachable node has an intact copy of blob {name!r}")
 
     async def delete(self, name: str) -> None:
-        """The nodes free the space in the background."""
+        """A node that is not told frees the space at its next review of all blobs."""
+        entry = await retry_until_available(lambda: self._metadata.get(KEY_PREFIX + name))
         await retry_until_available(lambda: self._metadata.delete(KEY_PREFIX + name))
+        if entry is not None:
+            blob = json.decode(entry.value, type=Blob)
+            nodes = blob.rank_holders(self._node_count)[: COPY_COUNT + 1]
+            await asyncio.gather(*(self._remove_copy(node, blob) for node in nodes))
 
     async def download_blob(
         self, node: int, blob: Blob, write_piece: Callable[[int, bytes], Awaitable[object]]
@@ -127,6 +137,10 @@ class BlobStore:
             await write_piece(offset, data)
         if digest.hexdigest() != blob.checksum:
             raise RpcError(f"{get_node_name(node)} has a damaged copy of blob {blob.name!r}")
+
+    async def _remove_copy(self, node: int, blob: Blob) -> None:
+        with suppress(RpcError):
+            await self._network.call(get_node_name(node), REMOVE_BLOB, blob, _PROBE_TIMEOUT_SECONDS)
 
     async def _probe_node(self, node: int, timeout: float) -> tuple[int, bool]:
         """Return `node`, and whether it has replied."""

@@ -8,11 +8,11 @@ from stamphunt.journal.blob_service import BlobService
 from stamphunt.journal.peers import Peers
 from stamphunt.journal.protocol import (
     APPEND,
-    FENCE,
     FETCH,
     GET_STATUS,
     HAS_SEGMENT,
     LOCATE,
+    LOCK_SEGMENT,
     READ,
     REPLICATE,
     STORE,
@@ -63,6 +63,9 @@ class JournalNode:
         await self.replica.open()
         self._register_peer_handlers()
         self.peers.update_view()
+        # A metadata store that has lost changes must not make this node reuse an epoch.
+        for shard_index, epoch in await self.replica.list_segments():
+            self.shards[shard_index].learn_epoch(epoch)
         watermark_seconds = self._settings.watermark_seconds * max(len(self.shards) / 3, 1)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.replica.run_commits())
@@ -108,7 +111,7 @@ class JournalNode:
     def _register_peer_handlers(self) -> None:
         """Before the replay has ended, these would deny having records that the disk holds."""
         self._network.register_deferred(REPLICATE, self.replica.replicate)
-        self.peers.serve(FENCE, self.replica.fence_segment)
+        self.peers.serve(LOCK_SEGMENT, self.replica.lock_segment)
         self.peers.serve(FETCH, self.replica.fetch_records)
         self.peers.serve(STORE, self.replica.store_records)
         self.peers.serve(HAS_SEGMENT, self._repairer.has_segment)

@@ -67,13 +67,13 @@ class ReplicateRequest(Message, frozen=True):
     blocks: dict[int, bytes]  # by offset: blocks that `data` completes, already compressed
 
 
-class FenceRequest(Message, frozen=True):
+class LockRequest(Message, frozen=True):
     segment: SegmentId
     incarnation: int  # of the receiver, when the segment was opened
     committed_offset: int
 
 
-class FenceResponse(Message, frozen=True):
+class LockResponse(Message, frozen=True):
     length: int  # durable here, and the end of an append
     committed_offset: int
     is_continuous: bool  # the process has run since the segment was opened
@@ -101,7 +101,7 @@ READ: Method[ReadRequest, ReadResponse] = Method("journal.read", ReadRequest, Re
 # Between nodes.
 GET_STATUS: Method[None, NodeStatus] = Method("journal.get_status", None, NodeStatus)
 REPLICATE: Method[ReplicateRequest, None] = Method("journal.replicate", ReplicateRequest, None)
-FENCE: Method[FenceRequest, FenceResponse] = Method("journal.fence", FenceRequest, FenceResponse)
+LOCK_SEGMENT: Method[LockRequest, LockResponse] = Method("journal.lock", LockRequest, LockResponse)
 FETCH: Method[FetchRequest, bytes] = Method("journal.fetch", FetchRequest, bytes)
 STORE: Method[StoreRequest, None] = Method("journal.store", StoreRequest, None)
 HAS_SEGMENT: Method[SegmentId, bool] = Method("journal.has_segment", SegmentId, bool)

@@ -1,4 +1,4 @@
-"""Fencing an open segment, and deciding the length at which it is sealed."""
+"""Locking an open segment, and deciding the length at which it is sealed."""
 
 import asyncio
 import logging
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from stamphunt.journal.catalog import Member, Segment
 from stamphunt.journal.fetcher import Fetcher
 from stamphunt.journal.peers import Peers
-from stamphunt.journal.protocol import FENCE, STORE, FenceRequest, FenceResponse, StoreRequest
+from stamphunt.journal.protocol import LOCK_SEGMENT, STORE, LockRequest, LockResponse, StoreRequest
 from stamphunt.journal.settings import MINIMUM_COPY_COUNT, Settings
 from stamphunt.model.records import RECORD_SIZE
 from stamphunt.transport.method import RpcError
@@ -26,7 +26,7 @@ class Seal(NamedTuple):
 
 
 def decide_seal(
-    responses: list[FenceResponse], silent_seconds: float | None, settings: Settings
+    responses: list[LockResponse], silent_seconds: float | None, settings: Settings
 ) -> Seal | None:
     """Return None to wait for more members.
 
@@ -60,8 +60,8 @@ class Recovery:
         `committed_position` is any position that is known to be committed. Raises RpcError.
         """
         committed = max(committed_position - segment.start, 0)
-        fences = [self._fence_member(segment, member, committed) for member in segment.members]
-        replies = zip(segment.members, await asyncio.gather(*fences), strict=True)
+        locks = [self._lock_member(segment, member, committed) for member in segment.members]
+        replies = zip(segment.members, await asyncio.gather(*locks), strict=True)
         responses = {member.node: response for member, response in replies if response}
         silences = [
             self._peers.get_silent_seconds(member.node)
@@ -81,12 +81,12 @@ class Recovery:
             logger.error("segment %s has no intact copy: %s", segment.id, responses)
         return sealed
 
-    async def _fence_member(
+    async def _lock_member(
         self, segment: Segment, member: Member, committed: int
-    ) -> FenceResponse | None:
-        request = FenceRequest(segment.id, member.incarnation, committed)
+    ) -> LockResponse | None:
+        request = LockRequest(segment.id, member.incarnation, committed)
         try:
-            return await self._peers.call_urgently(member.node, FENCE, request)
+            return await self._peers.call_urgently(member.node, LOCK_SEGMENT, request)
         except RpcError:
             return None
 

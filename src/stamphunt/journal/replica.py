@@ -1,7 +1,7 @@
-"""A node's copies of segments: group commit, fencing, and the move into chunk files.
+"""A node's copies of segments: group commit, locking, and the move into chunk files.
 
-A fence lives in memory only. It still survives a crash, because a process accepts records only for
-segments that name its own incarnation, so a restart fences every earlier segment.
+A lock lives in memory only. It still survives a crash, because a process accepts records only for
+segments that name its own incarnation, so a restart locks every earlier segment.
 """
 
 import asyncio
@@ -9,9 +9,9 @@ import logging
 
 from stamphunt.journal.chunk_store import ChunkStore
 from stamphunt.journal.protocol import (
-    FenceRequest,
-    FenceResponse,
     FetchRequest,
+    LockRequest,
+    LockResponse,
     ReplicateRequest,
     SegmentId,
     StoreRequest,
@@ -42,7 +42,7 @@ class Replica:
         self.chunks = ChunkStore(volume, layout.run_id, settings.chunk_records)
         self.is_open = False
         self.commit_count = 0
-        self._fenced_epochs = [0] * layout.shard_count
+        self._locked_epochs = [0] * layout.shard_count
         self._chunk_locks = [asyncio.Lock() for _ in range(layout.shard_count)]
         self._latest_tails: dict[int, Tail] = {}  # by shard; written by this incarnation
         self._tails: list[Tail] = []  # open, or with records that are not in chunk files
@@ -77,13 +77,13 @@ class Replica:
         return self._busy_since is None or now - self._busy_since < self._commit_timeout.seconds
 
     def replicate(self, request: ReplicateRequest, receiver: Receiver[None]) -> None:
-        """Acknowledge, in order, when the records are durable. Fails once the segment is fenced."""
+        """Acknowledge, in order, when the records are durable. Fails once the segment is locked."""
         shard, epoch = request.segment
-        if request.incarnation != self.incarnation or epoch <= self._fenced_epochs[shard]:
-            raise RemoteError(f"segment {request.segment} is fenced")
+        if request.incarnation != self.incarnation or epoch <= self._locked_epochs[shard]:
+            raise RemoteError(f"segment {request.segment} is locked")
         tail = self._latest_tails.get(shard)
         if tail is None or tail.segment != request.segment:
-            self.fence_epochs(shard, epoch - 1)
+            self.lock_epochs(shard, epoch - 1)
             tail = self._latest_tails[shard] = Tail(request.segment)
             self._tails.append(tail)
         if request.offset != tail.end:
@@ -95,30 +95,30 @@ class Replica:
         self._unwritten[tail] = None
         self._write_needed.set()
 
-    def fence_epochs(self, shard: int, epoch: int) -> None:
+    def lock_epochs(self, shard: int, epoch: int) -> None:
         """Acknowledge nothing more for the segments of `shard` up to `epoch`."""
-        self._fenced_epochs[shard] = max(self._fenced_epochs[shard], epoch)
+        self._locked_epochs[shard] = max(self._locked_epochs[shard], epoch)
         tail = self._latest_tails.get(shard)
         if tail and tail.segment[1] <= epoch and not tail.is_closed:
             tail.is_closed = True
             self._unwritten.pop(tail, None)
             while tail.waiters:
-                error = RemoteError(f"segment {tail.segment} is fenced")
+                error = RemoteError(f"segment {tail.segment} is locked")
                 tail.waiters.popleft()[1].set_exception(error)
             self._flush_needed.set()
 
-    async def fence_segment(self, request: FenceRequest) -> FenceResponse:
+    async def lock_segment(self, request: LockRequest) -> LockResponse:
         shard, epoch = request.segment
-        self.fence_epochs(shard, epoch)
+        self.lock_epochs(shard, epoch)
         if request.incarnation != self.incarnation:
             async with self._chunk_locks[shard]:
                 return await self._measure_copy(request)
         tail = self._latest_tails.get(shard)
         if tail is None or tail.segment[1] < epoch:
-            return FenceResponse(0, 0, is_continuous=True, is_intact=True)
+            return LockResponse(0, 0, is_continuous=True, is_intact=True)
         if tail.segment[1] > epoch:
             raise RemoteError(f"segment {request.segment} is already sealed")
-        return FenceResponse(tail.boundary, tail.committed, is_continuous=True, is_intact=True)
+        return LockResponse(tail.boundary, tail.committed, is_continuous=True, is_intact=True)
 
     async def fetch_records(self, request: FetchRequest) -> bytes:
         """Return some records from the offset, committed or not, or b"" if there are none."""
@@ -134,6 +134,11 @@ class Replica:
             await self._merge_records(request)
         except OSError as error:
             raise RemoteError(f"cannot store segment {request.segment}: {error}") from error
+
+    async def list_segments(self) -> list[SegmentId]:
+        """Return the segments of which the disk has records."""
+        stored = await self._volume.run(self.chunks.list_segments)
+        return [*stored, *(tail.segment for tail in self._tails)]
 
     def has_tail(self, segment: SegmentId) -> bool:
         return any(tail.segment == segment for tail in self._tails)
@@ -263,7 +268,7 @@ class Replica:
                 del self._pins[extent]
                 self._extent_freed.set()
 
-    async def _measure_copy(self, request: FenceRequest) -> FenceResponse:
+    async def _measure_copy(self, request: LockRequest) -> LockResponse:
         """Measure what an earlier incarnation left, from the last committed record onwards."""
         segment, chunk_records = request.segment, self._settings.chunk_records
         tails = [tail for tail in self._tails if tail.segment == segment]
@@ -284,7 +289,7 @@ class Replica:
             if not info and end < index * chunk_records:
                 is_damaged = await self._volume.run(self.chunks.has_file, segment, index - 1)
         is_damaged |= await self._volume.run(self.chunks.has_file, segment, index)
-        return FenceResponse(
+        return LockResponse(
             length=max((boundary for boundary in boundaries if boundary <= end), default=0),
             committed_offset=0,
             is_continuous=False,

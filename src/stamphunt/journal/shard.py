@@ -106,7 +106,7 @@ class Shard:
     def review_leadership(self) -> None:
         """Call after each update of the peers' view."""
         statuses = self._peers.statuses.values()
-        self._learn_epoch(max(status.epochs[self.index] for status in statuses))
+        self.learn_epoch(max(status.epochs[self.index] for status in statuses))
         leader_node = self._find_leader_node()
         candidates = self._list_candidates()
         has_leader = leader_node in candidates
@@ -158,11 +158,11 @@ class Shard:
                 return
             timeout = self._settings.tick_seconds
 
-    def _learn_epoch(self, epoch: int) -> None:
+    def learn_epoch(self, epoch: int) -> None:
         if epoch > self.epoch:
             self.epoch = epoch
             self.is_supported = False
-            self._replica.fence_epochs(self.index, epoch - 1)
+            self._replica.lock_epochs(self.index, epoch - 1)
             # The new leader gets time to be heard.
             self._leaderless_since = self._peers.clock + self._peers.get_timeout_seconds()
             if self._leader:
@@ -229,10 +229,10 @@ class Shard:
 
     async def _open_segment(self) -> None:
         """Seal the open segment and become the leader of the next, with one compare-and-swap."""
-        # This read comes first so that a working segment is not fenced during a metadata outage.
+        # This read comes first so that a working segment is not locked during a metadata outage.
         head, version, watermark = await self.catalog.load_state()
         epoch = head.open.epoch if head else 0
-        self._learn_epoch(epoch)
+        self.learn_epoch(epoch)
         if epoch != self.epoch or not self._should_open_segment():
             return
         previous = None
@@ -251,7 +251,7 @@ class Shard:
             return
         segment = Segment(self.index, epoch + 1, previous.next_start if previous else 0, members)
         is_elected = await self.catalog.replace_head(version, Head(segment, previous))
-        self._learn_epoch(segment.epoch)
+        self.learn_epoch(segment.epoch)
         if is_elected and self.epoch == segment.epoch:
             logger.info("leading %s", segment)
             self._leader = Leader(segment, self._replica, self._peers, self._settings)
