@@ -11,7 +11,6 @@ from stamphunt.archive.saved import (
     explain_saved_block,
     export_history,
     resolve_address,
-    save_history,
 )
 from stamphunt.model.content import PREFILL_STAMP, make_stamp
 from stamphunt.model.errors import ConfigurationError
@@ -19,6 +18,7 @@ from stamphunt.model.layout import make_address
 from stamphunt.model.records import RecordKind, make_control_record
 from stamphunt.model.scenario import Contract
 from stamphunt.stamp.blocks import generate_block
+from tests.support.archives import save_history
 from tests.support.history_cluster import HistoryCluster, Recorder
 from tests.support.nodes import create_spec
 

@@ -5,24 +5,45 @@ import pytest
 from msgspec import structs
 
 from stamphunt.audit.worker import reporter
-from stamphunt.coordinator.verdict import (
-    Evidence,
-    decide_verdict,
-    describe_unconfirmed_faults,
-    describe_weak_settings,
-)
+from stamphunt.coordinator.warnings import describe_unconfirmed_faults, describe_weak_settings
 from stamphunt.findings.ledger import BriefFindings, FindingLedger
+from stamphunt.findings.verdict import count_planned_writes, decide_verdict
 from stamphunt.model.content import PREFILL_STAMP, make_stamp
-from stamphunt.model.findings import WRITE_KINDS, FindingKind
+from stamphunt.model.evidence import (
+    AuditEvidence,
+    BoundCounts,
+    DrainEvidence,
+    FaultEvidence,
+    HistoryEvidence,
+    LoadEvidence,
+    OutcomeCounts,
+    ProbeEvidence,
+    RunEvidence,
+)
+from stamphunt.model.findings import WRITE_KINDS, FindingGroup, FindingKind
 from stamphunt.model.records import RecordKind
-from stamphunt.model.scenario import Contract, Scenario, Waiver, WorkloadSettings
+from stamphunt.model.scenario import Contract, Phase, Scenario, Waiver, WorkloadSettings
 from stamphunt.model.timeline import FaultEvent
-from stamphunt.model.verdict import Counts
 from tests.support.audit import start_cluster
 from tests.support.nodes import create_spec
 
 SPEC = create_spec([])
 MISMATCH = FindingKind.REPLICA_MISMATCH
+OUTCOMES = OutcomeCounts(writes_acknowledged=60_000, reads_served=60_000)
+EVIDENCE = RunEvidence(
+    run_id="1",
+    command="run",
+    phase="done",
+    seconds=40.0,
+    history=HistoryEvidence(outcomes=OUTCOMES),
+    load=LoadEvidence(seconds=30.0, outcomes_outside_faults=OUTCOMES),
+    drain=DrainEvidence(),
+    faults=FaultEvidence(
+        planned_count=2, carried_out_count=2, effective_count=1, expects_effect=True
+    ),
+    probes=ProbeEvidence(),
+    audit=AuditEvidence(),
+)
 
 
 def create_ledger(waived_kinds):
@@ -30,15 +51,74 @@ def create_ledger(waived_kinds):
 
 
 def get_outcome(ledger):
-    evidence = Evidence(
-        groups=ledger.get_groups(),
-        counts=Counts(),
-        faults=[],
-        pending_reasons=[],
-        checker_failures=[],
-        judges_load=False,
-    )
-    return decide_verdict(SPEC, evidence)[0]
+    return decide_verdict(SPEC, structs.replace(EVIDENCE, finding_groups=ledger.get_groups()))[0]
+
+
+def change_part(part, **changes):
+    return structs.replace(EVIDENCE, **{part: structs.replace(getattr(EVIDENCE, part), **changes)})
+
+
+@pytest.mark.parametrize("part", ["history", "load", "drain", "faults", "probes", "audit"])
+def test_absent_evidence_is_inconclusive(part):
+    assert decide_verdict(SPEC, EVIDENCE)[0] == "pass"
+    evidence = structs.replace(EVIDENCE, **{part: None})
+    outcome, (reason,) = decide_verdict(SPEC, evidence)
+    assert outcome == "inconclusive" and reason.startswith("there is no evidence")
+    expected = "inconclusive" if part in ("history", "audit") else "pass"
+    assert decide_verdict(SPEC, structs.replace(evidence, command="verify"))[0] == expected
+
+
+SHORTFALLS = {
+    "acknowledged no write": change_part("history", outcomes=OutcomeCounts(writes_failed=60_000)),
+    "min_load_fraction": change_part("history", outcomes=OutcomeCounts(writes_acknowledged=14_999)),
+    "19,995 of 20,000 block writes": change_part(
+        "load", outcomes_outside_faults=OutcomeCounts(writes_acknowledged=5, writes_failed=19_995)
+    ),
+    "400 of 1,000 block reads": change_part(
+        "load", outcomes_outside_faults=OutcomeCounts(reads_served=600, reads_failed=400)
+    ),
+    "6,318 of 9,999 planned faults": change_part(
+        "faults", planned_count=9999, carried_out_count=6318
+    ),
+    "no effect": change_part("faults", effective_count=0),
+    "the hook failed": change_part("faults", errors=["the hook failed"]),
+    "max_stall_fraction": change_part("faults", stall_seconds=21.0),
+    "max_lost_outcome_fraction": change_part("history", operations_without_outcome=6001),
+    "operations have narrow": change_part("history", bounds=BoundCounts(narrow=4, wide=5)),
+    "during faults have narrow": change_part("load", bounds_during_faults=BoundCounts(wide=5)),
+    "a gap": change_part("history", gaps=["a gap"]),
+    "client-3": change_part("drain", unkillable_processes=["client-3"]),
+    "wrong content": change_part("probes", failures=["wrong content"]),
+    "gave up": structs.replace(EVIDENCE, checker_failures=["gave up"]),
+}
+
+
+@pytest.mark.parametrize("text", SHORTFALLS)
+def test_shortfall_is_inconclusive_and_hides_no_finding(text):
+    outcome, (reason,) = decide_verdict(SPEC, SHORTFALLS[text])
+    assert outcome == "inconclusive" and text in reason
+    group = FindingGroup(kind=MISMATCH, source="audit", servers=[], count=1, file_count=1)
+    evidence = structs.replace(SHORTFALLS[text], finding_groups=[group])
+    assert decide_verdict(SPEC, evidence) == ("fail", [group.describe_cause(), reason])
+
+
+def test_unfinished_run_and_unreachable_replica_are_pending():
+    assert decide_verdict(SPEC, structs.replace(EVIDENCE, phase="final_audit"))[0] == "pending"
+    evidence = change_part("audit", pending_reasons=["server-1 is down"])
+    assert decide_verdict(SPEC, evidence) == ("pending", ["server-1 is down"])
+
+
+def test_pass_says_what_was_left_out():
+    spec = structs.replace(SPEC, contract=structs.replace(SPEC.contract, compare_replicas=False))
+    outcome, (claim, replicas, duration) = decide_verdict(spec, change_part("load", seconds=12.0))
+    assert outcome == "pass" and "replica" not in claim
+    assert "compare_replicas = false" in replicas and "after 12 s of the planned 30 s" in duration
+
+
+def test_planned_writes_follow_the_phases_up_to_the_real_duration():
+    phases = [Phase(at=10, rate_multiplier=0), Phase(at=20, rate_multiplier=3), Phase(at=40)]
+    workload = WorkloadSettings(block_writes_per_second=100, phases=phases)
+    assert count_planned_writes(workload, 25) == 10 * 100 + 5 * 300
 
 
 @pytest.mark.parametrize(

@@ -9,14 +9,15 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from msgspec import structs
 
 from stamphunt.archive.export import export_history
 from stamphunt.archive.replay import replay_shards
 from stamphunt.archive.saved_shard import open_saved_run
-from stamphunt.archive.saving import save_history
 from stamphunt.findings.ledger import FindingLedger, summarize_finding
 from stamphunt.findings.notes import decode_note, partition_violations, summarize_violations
 from stamphunt.findings.pair_set import PairSet
+from stamphunt.findings.verdict import decide_verdict
 from stamphunt.findings.violations import build_finding
 from stamphunt.journal.archive import Archive
 from stamphunt.journal.client import HistoryLostError
@@ -29,21 +30,20 @@ from stamphunt.judge.shard_state import restore_judge
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.check_result import CheckResult
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.evidence import AuditEvidence, HistoryEvidence, RunEvidence
 from stamphunt.model.explanation import BlockExplanation
-from stamphunt.model.findings import describe_unclassified
 from stamphunt.model.layout import Layout, make_address
-from stamphunt.model.output_files import VERDICT_FILE
+from stamphunt.model.output_files import EVIDENCE_FILE, VERDICT_FILE
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import Consistency
 from stamphunt.model.stored_json import read_json
-from stamphunt.model.verdict import Outcome, Verdict
+from stamphunt.model.verdict import Verdict
 
 __all__ = [
     "check_saved_run",
     "explain_saved_block",
     "export_history",
     "resolve_address",
-    "save_history",
 ]
 
 
@@ -70,9 +70,17 @@ def explain_saved_block(run_directory: Path, address: int) -> BlockExplanation:
     archive = Archive(saved.log_directory)
 
     async def read_records(position: int, max_records: int) -> RecordArray:
-        if position >= archive.end_position:
-            raise HistoryLostError(checkpoint.position)
-        return archive.read(position, max_records)
+        try:
+            if position >= archive.end_position:
+                raise HistoryLostError(checkpoint.position)
+            return archive.read(position, max_records)
+        except HistoryLostError as error:
+            if checkpoint.history_lost:  # which the explanation states
+                raise
+            raise DamagedFileError(
+                f"{saved.log_directory} lacks the records from position {position} "
+                f"to {error.resume_position}, which concern this block"
+            ) from error
 
     async def run_lookup(function: Callable[..., Any], *arguments: object) -> Any:
         return function(*arguments)
@@ -106,21 +114,20 @@ def check_saved_run(run_directory: Path, consistency: Consistency | None = None)
         for events, noted in [(log, _merge_notes(ledger, log, is_same_contract)) for log in logs]:
             _merge_violations(spec.layout, ledger, events, noted)
 
-    groups = ledger.get_groups()
-    evidence_gaps = [doubt for replay in replays for doubt in replay.evidence_gaps]
-    evidence_gaps += describe_unclassified(groups)
-    failures = [group.describe_cause() for group in groups if group.waiver is None]
-    waived = [
-        f"waived: {group.describe_cause()} ({group.waiver})"
-        for group in groups
-        if group.waiver is not None
-    ]
-    verdict: Outcome = "fail" if failures else "inconclusive"
-    if not failures and not evidence_gaps:
-        verdict, evidence_gaps = _get_recorded_verdict(run_directory, spec, is_same_contract)
+    evidence = _load_evidence(run_directory, spec)
+    gaps = [gap for replay in replays for gap in replay.evidence_gaps]
+    history = evidence.history or HistoryEvidence()
+    verdict, reasons = decide_verdict(
+        spec,
+        structs.replace(
+            evidence,
+            finding_groups=ledger.get_groups(),
+            history=structs.replace(history, gaps=[*gaps, *history.gaps]),
+        ),
+    )
     return CheckResult(
         verdict=verdict,
-        reasons=[*failures, *evidence_gaps, *waived],
+        reasons=reasons,
         consistency=consistency,
         finding_count=ledger.count,
         operation_count=sum(replay.operation_count for replay in replays),
@@ -172,20 +179,31 @@ def _merge_violations(
             ledger.add_brief(item)
 
 
-def _get_recorded_verdict(
-    run_directory: Path, spec: RunSpec, is_same_contract: bool
-) -> tuple[Outcome, list[str]]:
-    """The log cannot show that the audit was complete, so a pass needs the run's own pass."""
+def _load_evidence(run_directory: Path, spec: RunSpec) -> RunEvidence:
+    """The log cannot show that the audit was complete, so a pass needs the run's evidence."""
+    run_id = f"{spec.layout.run_id:016x}"
     try:
-        recorded = read_json(run_directory / VERDICT_FILE, Verdict)
+        if (run_directory / EVIDENCE_FILE).exists():
+            evidence = read_json(run_directory / EVIDENCE_FILE, RunEvidence)
+        else:
+            evidence = _derive_evidence(read_json(run_directory / VERDICT_FILE, Verdict))
+        if evidence.run_id != run_id:
+            raise ConfigurationError(f"it belongs to another run, {evidence.run_id}")
     except ConfigurationError as error:
-        return "inconclusive", [f"the run's own verdict is needed for a pass: {error}"]
-    if int(recorded.run_id, 16) != spec.layout.run_id:
-        return "inconclusive", [f"{VERDICT_FILE} belongs to another run, {recorded.run_id}"]
-    if recorded.verdict == "pass":
-        return "pass", ["every read matches the history, and the run's audit was complete"]
+        failure = f"the run's own evidence is needed for a pass: {error}"
+        return RunEvidence(run_id=run_id, command="check", phase="done", checker_failures=[failure])
+    return evidence
+
+
+def _derive_evidence(recorded: Verdict) -> RunEvidence:
+    """Release 0.1 saved no evidence. Its verdict tells whether its audit was complete."""
+    evidence = RunEvidence(run_id=recorded.run_id, command="check", phase="done")
     reasons = [f"the run's own verdict is {recorded.verdict}: {text}" for text in recorded.reasons]
-    if recorded.verdict == "fail":
-        contract = "" if is_same_contract else f" under {spec.contract.consistency}"
-        reasons = [f"the run itself failed{contract}, so it does not prove a complete audit"]
-    return "pending" if recorded.verdict == "pending" else "inconclusive", reasons
+    match recorded.verdict:
+        case "pass":
+            evidence.audit = AuditEvidence()
+        case "pending" if reasons:
+            evidence.audit = AuditEvidence(pending_reasons=reasons)
+        case "inconclusive":
+            evidence.checker_failures = reasons
+    return evidence

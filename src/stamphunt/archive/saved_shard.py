@@ -1,9 +1,12 @@
 """The files of a saved run.
 
 `history/shard-N/` holds `log/`, the shard's archive; `files/`, the judge's last checkpoint; and
-`checkpoint.json`, which lists those files and is written last.
+`checkpoint.json`, which lists those files. The directory gets its name once it is complete.
 """
 
+import contextlib
+import shlex
+import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -13,18 +16,21 @@ from stamphunt.judge.content_store import ContentStore
 from stamphunt.judge.protocol import Checkpoint
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.errors import ConfigurationError
-from stamphunt.model.output_files import SPEC_FILE, VERDICT_FILE
+from stamphunt.model.output_files import SPEC_FILE
 from stamphunt.model.run import RunSpec
 from stamphunt.model.stored_json import read_json
-from stamphunt.model.verdict import Verdict
+from stamphunt.runtime.disk import sync_directory
 
 HISTORY_DIRECTORY = "history"
 
+_STAGING_SUFFIX = ".partial"
+
 
 class SavedShard:
-    def __init__(self, run_directory: Path, shard: int) -> None:
+    def __init__(self, run_directory: Path, shard: int, suffix: str = "") -> None:
+        self.run_directory = run_directory
         self.shard = shard
-        self.directory = run_directory / HISTORY_DIRECTORY / f"shard-{shard}"
+        self.directory = run_directory / HISTORY_DIRECTORY / f"shard-{shard}{suffix}"
         self.log_directory = self.directory / "log"
         self.checkpoint_path = self.directory / "checkpoint.json"
         self.store = ContentStore(self.directory / "files")
@@ -51,17 +57,49 @@ class SavedShard:
                 yield records
 
 
+@contextlib.contextmanager
+def stage_shard(saved: SavedShard, writer_name: str) -> Iterator[SavedShard]:
+    """Yield an empty shard that replaces `saved` at the end. After an error it is removed."""
+    staged = SavedShard(saved.run_directory, saved.shard, f".{writer_name}{_STAGING_SUFFIX}")
+    subdirectories = staged.log_directory, staged.store.directory
+    shutil.rmtree(staged.directory, ignore_errors=True)
+    try:
+        for directory in subdirectories:
+            directory.mkdir(parents=True)
+        yield staged
+        for directory in (*subdirectories, staged.directory):
+            sync_directory(directory)
+        shutil.rmtree(saved.directory, ignore_errors=True)
+        staged.directory.rename(saved.directory)
+        for directory in (saved.directory.parent, saved.run_directory):
+            sync_directory(directory)
+    finally:
+        shutil.rmtree(staged.directory, ignore_errors=True)
+
+
+def remove_staged_shards(run_directory: Path) -> None:
+    """Free the space of what killed processes were saving."""
+    for directory in (run_directory / HISTORY_DIRECTORY).glob(f"*{_STAGING_SUFFIX}"):
+        shutil.rmtree(directory, ignore_errors=True)
+
+
+def has_saved_history(run_directory: Path, spec: RunSpec) -> bool:
+    shards = range(spec.layout.shard_count)
+    return all(SavedShard(run_directory, shard).directory.exists() for shard in shards)
+
+
 def open_saved_run(run_directory: Path) -> tuple[RunSpec, list[SavedShard]]:
     """Raises ConfigurationError unless the run has saved its history."""
     spec = read_json(run_directory / SPEC_FILE, RunSpec)
     shards = [SavedShard(run_directory, shard) for shard in range(spec.layout.shard_count)]
-    if not all(shard.checkpoint_path.exists() for shard in shards):
-        verdict_path = run_directory / VERDICT_FILE
-        is_finished = verdict_path.exists() and read_json(verdict_path, Verdict).phase == "done"
-        if not is_finished or not (run_directory / HISTORY_DIRECTORY).exists():
-            raise ConfigurationError(
-                f"the run in {run_directory} has no saved history, which a run writes at its end; "
-                "wait for it, or finish it with "
-                f"`stamphunt run --resume --output-directory {run_directory}`"
-            )
-    return spec, shards
+    if any(shard.directory.exists() for shard in shards):
+        return spec, shards
+    if not spec.scenario.checker.copy_history:
+        raise ConfigurationError(
+            f"the run in {run_directory} has checker.copy_history = false; copy "
+            f"{HISTORY_DIRECTORY}/ there from the data directory of each history node"
+        )
+    raise ConfigurationError(
+        f"the run in {run_directory} has no saved history, which a run writes at its end; "
+        f"wait for it, or end it with `stamphunt finish {shlex.quote(str(run_directory))}`"
+    )

@@ -1,82 +1,89 @@
-"""Copies the history of a running cluster into the run's output directory."""
+"""Has the history nodes save their shards, and gathers the result in the output directory."""
 
 import asyncio
 import logging
 import os
-import shutil
 from pathlib import Path
 
-from msgspec import json
-
-from stamphunt.archive.saved_shard import SavedShard
-from stamphunt.journal.archive import Archive, write_archive
-from stamphunt.journal.client import JournalClient
-from stamphunt.judge import protocol
+from stamphunt.archive.saved_shard import SavedShard, stage_shard
+from stamphunt.archive.service import READ_SAVED_FILE, SAVE_SHARD, ArchiveError, ShardArchive
 from stamphunt.judge.client import HistoryClient
-from stamphunt.judge.content_store import ContentStore, DamagedFileError, describe_file
-from stamphunt.judge.protocol import Checkpoint, StoredFile
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.runtime.context import NodeContext
-from stamphunt.runtime.disk import replace_file, sync_directory
+from stamphunt.runtime.tasks import gather_results
+from stamphunt.transport.method import RpcError
 
 logger = logging.getLogger(__name__)
 
-_READ_BYTES = 4 << 20
-_EXPORT_TIMEOUT_SECONDS = 120.0
+_CALL_TIMEOUT_SECONDS = 30.0
 _RETRY_SECONDS = 0.2
+_SHARDS_PER_NODE = 4  # that are saved at the same time
 
 
-async def save_history(
-    context: NodeContext, history: HistoryClient, journal: JournalClient, directory: Path
-) -> bool:
-    """Write `directory / "history"`. Return False if any record is lost, judged or not."""
-    positions = await history.take_generation()
+class HistorySaver:
+    def __init__(self, context: NodeContext, history: HistoryClient, directory: Path) -> None:
+        self._network = context.network
+        self._spec = context.spec
+        self._history = history
+        self._directory = directory
+        self._node_count = context.spec.get_node_count("checker")
+        self._slots = asyncio.Semaphore(_SHARDS_PER_NODE * self._node_count)
+        self._saved_bytes: dict[str, int] = {}  # by process name
+        self._copied_bytes = 0
 
-    async def save_shard(shard: int) -> bool:
-        saved = SavedShard(directory, shard)
-        saved.checkpoint_path.unlink(missing_ok=True)
-        await asyncio.to_thread(shutil.rmtree, saved.directory, ignore_errors=True)
-        saved.store.directory.mkdir(parents=True)
-        checkpoint = await _copy_checkpoint(history, saved, positions[shard] + 1)
-        await write_archive(journal, shard, checkpoint.position, saved.log_directory)
-        await asyncio.to_thread(sync_directory, saved.store.directory)
-        await asyncio.to_thread(replace_file, saved.checkpoint_path, json.encode(checkpoint))
-        return not checkpoint.history_lost and not Archive(saved.log_directory).has_gaps()
+    def count_bytes(self) -> int:
+        """Return a number that changes while there is progress."""
+        return sum(self._saved_bytes.values()) + self._copied_bytes
 
-    return all(await asyncio.gather(*map(save_shard, range(context.spec.layout.shard_count))))
+    async def save_history(self) -> bool:
+        """Return False if any record is lost. Raises ArchiveError."""
+        positions = await self._history.take_generation()
+        saves = (self._save_shard(shard, position + 1) for shard, position in enumerate(positions))
+        return all(await gather_results(saves))
 
-
-async def _copy_checkpoint(history: HistoryClient, saved: SavedShard, position: int) -> Checkpoint:
-    while True:
-        checkpoint = await history.call(
-            saved.shard,
-            protocol.EXPORT_CHECKPOINT,
-            (saved.shard, position),
-            _EXPORT_TIMEOUT_SECONDS,
-        )
-        files = checkpoint.get_files()
-        try:
-            for file in files:
-                if not saved.store.has_file(file, verify=False):
-                    await _copy_file(history, saved.shard, file, saved.store)
-        except DamagedFileError as error:
-            logger.warning("shard %d: saving another judge's checkpoint: %s", saved.shard, error)
-            history.switch_judge(saved.shard)
+    async def _save_shard(self, shard: int, position: int) -> bool:
+        """Any history node can save any shard. Its own node is asked first."""
+        node, failure_count = shard % self._node_count, 0
+        while True:
+            try:
+                async with self._slots:
+                    return await self._save_on_node(node, shard, position)
+            except RpcError as error:
+                logger.warning("cannot save shard %d on history node %d: %s", shard, node, error)
+                failure_count += isinstance(error, ArchiveError)
+                if failure_count == self._node_count:
+                    raise
+            node = (node + 1) % self._node_count
             await asyncio.sleep(_RETRY_SECONDS)
-        else:
-            unused = set(os.listdir(saved.store.directory)) - {file.digest for file in files}
-            saved.store.delete_files(unused)
-            return checkpoint
 
+    async def _save_on_node(self, node: int, shard: int, position: int) -> bool:
+        name, archive = ProcessKind.JUDGE.get_name(node), None
+        while archive is None:
+            request = shard, position
+            progress = await self._network.call(name, SAVE_SHARD, request, _CALL_TIMEOUT_SECONDS)
+            self._saved_bytes[name], archive = progress.byte_count, progress.archive
+        saved = SavedShard(self._directory, shard)
+        if archive.directory != str(saved.directory) and self._spec.scenario.checker.copy_history:
+            try:
+                await self._copy_shard(name, archive, saved)
+            except OSError as error:
+                raise ArchiveError(f"cannot write {saved.directory}: {error.strerror}") from error
+        return archive.is_complete
 
-async def _copy_file(
-    history: HistoryClient, shard: int, file: StoredFile, store: ContentStore
-) -> None:
-    path = store.create_temporary_path()
-    with path.open("wb") as stream:
-        while stream.tell() < file.size:
-            request = shard, file.digest, stream.tell(), _READ_BYTES
-            if not stream.write(await history.call(shard, protocol.READ_FILE, request)):
-                break
-        stream.flush()
-        await asyncio.to_thread(os.fsync, stream.fileno())
-    store.add_download(path, file, await asyncio.to_thread(describe_file, path))
+    async def _copy_shard(self, name: str, archive: ShardArchive, saved: SavedShard) -> None:
+        with stage_shard(saved, "copy") as staged:
+            for index, file_name in enumerate(archive.file_names):
+                path = (staged.directory / file_name).resolve()
+                if not path.is_relative_to(staged.directory.resolve()):
+                    raise ArchiveError(f"{name} lists the file {file_name!r} outside its shard")
+                with path.open("wb") as stream:
+                    while data := await self._network.call(
+                        name,
+                        READ_SAVED_FILE,
+                        (saved.shard, index, stream.tell()),
+                        _CALL_TIMEOUT_SECONDS,
+                    ):
+                        await asyncio.to_thread(stream.write, data)
+                        self._copied_bytes += len(data)
+                    stream.flush()
+                    await asyncio.to_thread(os.fsync, stream.fileno())

@@ -1,6 +1,7 @@
 """The live terminal view. All content is `Text`, so that nothing in it is read as markup."""
 
 import contextlib
+import textwrap
 from collections import deque
 from collections.abc import Iterable, Sequence
 
@@ -98,7 +99,12 @@ def render_status(status: Verdict, samples: Sequence[Sample]) -> RenderableType:
     add_rows("Faults", [faults], "yellow" if active else "")
     add_rows("Findings", [f"{status.finding_count:,}"], "bold red" if status.finding_count else "")
     add_rows("", map(describe_group, status.finding_groups[:_MAX_LIST_ROWS]), "red")
-    if status.verdict != "fail":
+    if status.waiting_for:
+        add_rows(
+            "Waiting",
+            textwrap.wrap(status.waiting_for.removeprefix("waiting "), 84)[:_MAX_LIST_ROWS],
+        )
+    elif status.verdict != "fail" and status.phase != "done":
         add_rows("Waiting", status.reasons[:_MAX_LIST_ROWS])
     add_rows("Warning", list_warnings(status)[:_MAX_LIST_ROWS], "bold yellow")
     style = _VERDICT_STYLES[status.verdict]

@@ -11,11 +11,13 @@ from stamphunt.faults.timeline import Timeline
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.roles import Role
-from stamphunt.model.run import METADATA_PROCESS
+from stamphunt.model.run import COORDINATOR, METADATA_PROCESS
 from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.method import Method, Request, Response, RpcError
 
 _INJECTION_TIMEOUT_SECONDS = 30.0
+_STARTUP_POLL_SECONDS = 0.05
+_MAX_STARTUP_CRASHES = 5
 
 _Node = tuple[Role, int]
 
@@ -57,11 +59,32 @@ class MachineMonitor:
             *map(self._poll_agent, {*self._context.spec.machine_indexes["server"]})
         )
 
-    def check_configuration(self) -> None:
-        for index, report in self._reports.items():
-            if report.configuration_error:
-                name = self._context.spec.machine_names[index]
-                raise ConfigurationError(f"machine {name}: {report.configuration_error}")
+    async def wait_for_machines(self) -> None:
+        """Return once all have answered. Afterwards, even if cancelled, an outage is a fault."""
+        try:
+            while self.errors:
+                self._check_configuration()
+                await asyncio.sleep(_STARTUP_POLL_SECONDS)
+            self._check_configuration()
+        finally:
+            self.is_starting = False
+
+    async def watch_startup(self) -> NoReturn:
+        """Raise ConfigurationError if a process cannot start. Before the load that is no fault."""
+        names = self._context.spec.machine_names
+        while True:
+            self._check_configuration()
+            for index, report in self._reports.items():
+                for name, crash in report.crashes.items():
+                    if crash.count >= _MAX_STARTUP_CRASHES and name != COORDINATOR:
+                        raise ConfigurationError(
+                            f"{name} on machine {names[index]} crashed {crash.count} times "
+                            f"before the load: {crash.error}"
+                        )
+            await asyncio.sleep(_STARTUP_POLL_SECONDS)
+
+    def list_unkillable_processes(self) -> list[str]:
+        return [name for report in self._reports.values() for name in report.unkillable_processes]
 
     def describe_unreachable(self) -> list[str]:
         names = self._context.spec.machine_names
@@ -103,6 +126,12 @@ class MachineMonitor:
 
         reachable = [index for index in self._machine_indexes if index not in self.errors]
         return b"".join(await asyncio.gather(*map(read_machine, reachable)))
+
+    def _check_configuration(self) -> None:
+        for index, report in self._reports.items():
+            if report.configuration_error:
+                name = self._context.spec.machine_names[index]
+                raise ConfigurationError(f"machine {name}: {report.configuration_error}")
 
     async def _call_agents(
         self, method: Method[Request, Response], request: Request

@@ -1,244 +1,228 @@
-"""Writes the verdict so far, the load samples and the final verdict to the output directory."""
+"""Publishes the verdict so far, and the final verdict."""
 
 import asyncio
 import contextlib
 import time
-from dataclasses import dataclass, field
+from collections.abc import Callable
 
-from msgspec import json, msgpack, structs
+from msgspec import msgpack, structs
 
-from stamphunt.agent.protocol import STATUS_KEY, CpuUsage
-from stamphunt.audit.auditor import Auditor, AuditProgress
-from stamphunt.coordinator.monitor import MachineMonitor
-from stamphunt.coordinator.state import CoordinatorState, save_state
+from stamphunt.agent.protocol import STATUS_KEY
+from stamphunt.coordinator.components import Components
+from stamphunt.coordinator.evidence import EvidenceCollector
+from stamphunt.coordinator.phases import PhaseMachine
+from stamphunt.coordinator.result_files import ResultFiles
 from stamphunt.coordinator.status import (
     compute_counts,
     compute_coverage,
     compute_timings,
     create_verdict,
 )
-from stamphunt.coordinator.verdict import (
-    Evidence,
-    decide_verdict,
+from stamphunt.coordinator.warnings import (
+    describe_lost_hosts,
     describe_paused_load,
     describe_unconfirmed_faults,
     describe_weak_settings,
-    has_effect,
 )
-from stamphunt.coordinator.watchdog import HistoryWatch
-from stamphunt.faults.timeline import Timeline
-from stamphunt.findings.ledger import FindingLedger
+from stamphunt.findings.verdict import decide_verdict
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.store import MetadataUnavailableError
-from stamphunt.model.output_files import (
-    FINDINGS_FILE,
-    INJECTIONS_FILE,
-    SAMPLES_FILE,
-    STATUS_FILE,
-    VERDICT_FILE,
-    VERIFY_DIRECTORY,
-)
-from stamphunt.model.verdict import Sample, Verdict
-from stamphunt.runtime import run_directory as files
-from stamphunt.runtime.context import NodeContext
+from stamphunt.model.evidence import FaultEvidence, RunEvidence
+from stamphunt.model.findings import FindingGroup
+from stamphunt.model.output_files import FINDINGS_FILE, INJECTIONS_FILE
+from stamphunt.model.timeline import FaultEvent
+from stamphunt.model.verdict import ARCHIVE_PENDING, Verdict
 from stamphunt.runtime.disk import replace_file
+from stamphunt.runtime.run_directory import read_verdict
 from stamphunt.targets.registry import load_adapter
-from stamphunt.workload.controller import LoadController
 
 _STATUS_INTERVAL_SECONDS = 0.5
-_SAMPLE_INTERVAL_SECONDS = 1.0
 _SHARED_STATUS_INTERVAL_SECONDS = 2.0
+_SHARED_VERDICT_TIMEOUT_SECONDS = 10.0
+_MIN_SHOWN_WAIT_SECONDS = 3.0
 _MAX_LISTED_ITEMS = 50  # of each list in a status before the verdict, and in etcd
-
-_PHASE_REASONS = {
-    "starting": "the nodes are starting",
-    "prefill": "the prefill is running",
-    "load": "the load is running",
-    "drain": "the last operations are finishing",
-    "heal_window": "the heal window has not passed",
-    "final_audit": "the final audit has not finished",
-}
+# Work whose cost grows with the run is followed by a pause this many times as long.
+_PAUSE_FACTOR = 50
 
 
-@dataclass(kw_only=True)
 class Publisher:
-    context: NodeContext
-    state: CoordinatorState
-    timeline: Timeline
-    monitor: MachineMonitor
-    watch: HistoryWatch
-    auditor: Auditor
-    ledger: FindingLedger
-    is_verify: bool
-    checker_failures: list[str] = field(default_factory=list)
+    def __init__(
+        self,
+        components: Components,
+        machine: PhaseMachine,
+        evidence: EvidenceCollector,
+        files: ResultFiles,
+    ) -> None:
+        self._components = components
+        self._spec = components.context.spec
+        self._ledger = components.collector.ledger
+        self._machine = machine
+        self._evidence = evidence
+        self._files = files
+        self._template = create_verdict(self._spec)
+        self._fault_evidence: FaultEvidence | None = None
+        self._written_groups: list[FindingGroup] = []
+        self._status = self._template
+        self._is_final = asyncio.Event()
+        self.prefill_fraction = 0.0
+        self.audit_progress = components.auditor.get_progress()  # as of the last status
+        metrics = components.context.metrics
+        metrics.add_counter(
+            "findings", "Findings, waived ones included", lambda: self._ledger.count
+        )
+        metrics.add_gauge(
+            "judge_lag_seconds", "Largest judge lag", components.watchdog.get_lag_seconds
+        )
 
-    def __post_init__(self) -> None:
-        root = self.context.machine_directory
-        self._directory = root / VERIFY_DIRECTORY if self.is_verify else root
-        self._template = create_verdict(self.context.spec)
-        self._earlier = structs.replace(self.state)  # as saved by earlier coordinators
-        self._sample: Sample | None = None
-        self._prefill_fraction = 0.0
-        self._cpu_usage = CpuUsage()
-        self._verdict_seconds: float | None = None
-        metrics = self.context.metrics
-        metrics.add_counter("findings", "Findings, waived ones included", lambda: self.ledger.count)
-        metrics.add_gauge("judge_lag_seconds", "Largest judge lag", self.watch.get_lag_seconds)
-
-    def set_progress(self, prefill_fraction: float) -> None:
-        self._prefill_fraction = prefill_fraction
+    def set_prefill_fraction(self, fraction: float) -> None:
+        self.prefill_fraction = fraction
 
     async def run(self) -> None:
-        await asyncio.gather(self._write_status(), self._share_status())
-
-    async def sample_load(self, controller: LoadController) -> None:
-        async def record_forever() -> None:
-            while True:
-                await asyncio.sleep(_SAMPLE_INTERVAL_SECONDS)
-                await self.record_load(controller)
-
-        async def sample_forever() -> None:
-            while True:
-                await asyncio.sleep(_SAMPLE_INTERVAL_SECONDS)
-                sample = controller.take_sample(self.timeline.get_time())
-                sample.judge_lag_ms = round(self.watch.get_lag_seconds() * 1000, 3)
-                if self.state.phase == "load":
-                    self._sample = sample
-                    with (self._directory / SAMPLES_FILE).open("ab") as stream:
-                        stream.write(json.encode(sample) + b"\n")
-
+        """Publish the verdict so far until `write_verdict` is called."""
+        if self._machine.job == "archive":
+            return
+        self._files.reserve_space()
         async with asyncio.TaskGroup() as group:
-            group.create_task(record_forever())
-            group.create_task(sample_forever())
+            group.create_task(self._repeat_work(self._write_new_findings))
+            group.create_task(self._repeat_work(self._update_fault_evidence))
+            group.create_task(self._share_statuses())
+            while not self._is_final.is_set():
+                self.write_status()
+                await asyncio.sleep(_STATUS_INTERVAL_SECONDS)
 
-    async def record_load(self, controller: LoadController) -> None:
-        """Make durable what only `controller` knows, so that it outlives this coordinator."""
-        state, earlier = self.state, self._earlier
-        state.journal_wait_histogram = (
-            earlier.journal_wait_histogram + controller.journal_wait_histogram
-        )
-        state.blind_interval_histogram = (
-            earlier.blind_interval_histogram + controller.blind_interval_histogram
-        )
-        state.journal_wait_max_seconds = max(
-            earlier.journal_wait_max_seconds, controller.journal_wait_max_seconds
-        )
-        for event in list(self.timeline.get_events()):
-            if (count := controller.get_fault_block_writes(event.id)) > event.block_writes:
-                await self.timeline.update_event(event.id, block_writes=count)
-        await save_state(self.context.metadata, state)
-
-    async def stop_timers(self) -> None:
-        """Called when the verdict is known, before the history is copied to the directory."""
-        self._verdict_seconds = self.timeline.get_time()
-        self._cpu_usage = await self.monitor.get_cpu_usage()
+    def write_status(self) -> None:
+        """Its cost does not grow with the length of the run."""
+        if self._machine.state.phase == "done":
+            return  # no status may show a verdict before verdict.json is durable
+        timeline = self._components.timeline
+        events = [*timeline.get_events()[-_MAX_LISTED_ITEMS:], *timeline.get_open_events()]
+        events = list({event.id: event for event in events}.values())
+        evidence = self._evidence.build_evidence(self._fault_evidence)
+        self._status = _shorten_lists(self._build_verdict(evidence, events))
+        self._files.write_status(self._status)
 
     async def write_verdict(self) -> None:
-        if self._verdict_seconds is None:
-            await self.stop_timers()
-        self.state.phase_begin_seconds["done"] = self._verdict_seconds or 0.0
-        verdict = self._build_verdict()
-        self.ledger.write_jsonl(self._directory / FINDINGS_FILE)
-        adapter = load_adapter(self.context.spec.scenario.target.adapter)
-        if adapter.logs_injections and not self.is_verify:
-            injections = await self.monitor.collect_injections()
-            replace_file(self._directory / INJECTIONS_FILE, injections)
+        """`verdict.json` is the last file, so the others are complete once it exists."""
+        components, directory = self._components, self._files.directory
+        self._is_final.set()
+        cpu_usage = await components.monitor.get_cpu_usage()
+        adapter = load_adapter(self._spec.scenario.target.adapter)
+        if adapter.logs_injections and self._machine.job == "run":
+            injections = await components.monitor.collect_injections()
+            with contextlib.suppress(OSError):
+                replace_file(directory / INJECTIONS_FILE, injections)
+        evidence = self._evidence.build_evidence(self._evidence.build_fault_evidence())
+        verdict = self._build_verdict(evidence, list(components.timeline.get_events()))
+        verdict.timings.checker_cpu_seconds = round(cpu_usage.checker_seconds, 2)
+        verdict.timings.target_cpu_seconds = round(cpu_usage.target_seconds, 2)
+        verdict.waiting_for = ""
+        if self._machine.job == "run" and verdict.phase == "done":
+            verdict.archive_error = ARCHIVE_PENDING
+        try:
+            self._ledger.write_jsonl(directory / FINDINGS_FILE)
+        except OSError as error:
+            verdict.warnings.append(f"{FINDINGS_FILE} is incomplete: {error.strerror}")
+        self._files.release_space()
+        self._files.write_evidence(evidence)
+        self._files.write_verdict(verdict)
+        self._files.reserve_space()  # for the reports, which follow the archive
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(10):
-                await retry_until_available(lambda: self._put_status(verdict))
-        files.write_json(self._directory / STATUS_FILE, verdict)
-        files.write_json(self._directory / VERDICT_FILE, verdict)
+            async with asyncio.timeout(_SHARED_VERDICT_TIMEOUT_SECONDS):
+                await retry_until_available(lambda: self._share_status(_shorten_lists(verdict)))
 
-    async def _write_status(self) -> None:
-        written_count, next_write_time = 0, 0.0
-        while True:
-            count = len(self.ledger.findings)
-            if count > written_count and time.monotonic() >= next_write_time:
-                start = time.monotonic()
-                self.ledger.write_jsonl(self._directory / FINDINGS_FILE)
-                written_count, next_write_time = count, start + 20 * (time.monotonic() - start)
-            status = _shorten_lists(self._build_verdict())
-            files.write_json(self._directory / STATUS_FILE, status, durable=False)
-            await asyncio.sleep(_STATUS_INTERVAL_SECONDS)
+    def amend_verdict(self, archive_error: str) -> None:
+        """Record in the final verdict whether the history was saved. Nothing else may change."""
+        self._files.release_space()
+        verdict = read_verdict(self._files.directory)
+        if verdict.archive_error != archive_error:
+            with contextlib.suppress(OSError):
+                self._files.write_verdict(structs.replace(verdict, archive_error=archive_error))
 
-    async def _share_status(self) -> None:
-        while True:
+    async def _repeat_work(self, work: Callable[[], None]) -> None:
+        while not self._is_final.is_set():
+            start = time.monotonic()
+            work()
+            pause_seconds = _PAUSE_FACTOR * (time.monotonic() - start)
+            await asyncio.sleep(max(_STATUS_INTERVAL_SECONDS, pause_seconds))
+
+    def _write_new_findings(self) -> None:
+        if (groups := self._ledger.get_groups()) != self._written_groups:
+            with contextlib.suppress(OSError):
+                self._ledger.write_jsonl(self._files.directory / FINDINGS_FILE)
+                self._written_groups = groups
+
+    def _update_fault_evidence(self) -> None:
+        self._fault_evidence = self._evidence.build_fault_evidence()
+
+    async def _share_statuses(self) -> None:
+        while not self._is_final.is_set():
             with contextlib.suppress(MetadataUnavailableError):
-                await self._put_status(self._build_verdict())
+                await self._share_status(self._status)
             await asyncio.sleep(_SHARED_STATUS_INTERVAL_SECONDS)
 
-    async def _put_status(self, verdict: Verdict) -> None:
+    async def _share_status(self, status: Verdict) -> None:
         """Let the other machines of a cluster read the status."""
-        if len(self.context.spec.machine_names) > 1:
-            await self.context.metadata.put(STATUS_KEY, msgpack.encode(_shorten_lists(verdict)))
+        if len(self._spec.machine_names) > 1:
+            await self._components.context.metadata.put(STATUS_KEY, msgpack.encode(status))
 
-    def _build_verdict(self) -> Verdict:
-        spec, phase, now = self.context.spec, self.state.phase, self.timeline.get_time()
-        audit = self.auditor.get_progress()
-        shards = [] if self.is_verify else self.watch.shards
-        faults = [] if self.is_verify else list(self.timeline.get_events())
-        is_audited = phase == "done" and audit.is_complete and not audit.pending_reasons
-        is_clean = is_audited and self.ledger.count == self.ledger.waived_count
-        counts = compute_counts(shards, audit, sum(map(has_effect, faults)) if is_clean else 0)
-        pending = [*audit.pending_reasons]
-        if phase != "done" or not (is_audited or pending):
-            pending.insert(0, _PHASE_REASONS.get(phase, _PHASE_REASONS["final_audit"]))
-        if self.monitor.is_starting:
-            pending += self.monitor.describe_unreachable()[:3]
-        lost = ["part of the history was lost"] if self.watch.history_lost else []
-        groups = self.ledger.get_groups()
-        outcome, reasons = decide_verdict(
-            spec,
-            Evidence(
-                groups=groups,
-                counts=counts,
-                faults=faults,
-                pending_reasons=pending,
-                checker_failures=[*self.checker_failures, *lost],
-                judges_load=phase == "done" and not self.is_verify,
-            ),
-        )
-        timings = compute_timings(self.state, shards, audit, now)
-        timings.checker_cpu_seconds = round(self._cpu_usage.checker_seconds, 2)
-        timings.target_cpu_seconds = round(self._cpu_usage.target_seconds, 2)
-        fraction, seconds_left = self._get_progress(audit, timings.load_seconds)
+    def _build_verdict(self, evidence: RunEvidence, events: list[FaultEvent]) -> Verdict:
+        components, machine, state = self._components, self._machine, self._machine.state
+        now, statistics = components.timeline.get_time(), components.recorder.statistics
+        self.audit_progress = audit = components.auditor.get_progress()
+        shards = components.watchdog.shards
+        if machine.job == "verify":
+            shards, events = [], []
+        outcome, reasons = decide_verdict(self._spec, evidence)
+        if evidence.audit is None:
+            reasons += audit.pending_reasons
+        if components.monitor.is_starting:
+            reasons += components.monitor.describe_unreachable()[:3]
+        effective_count = evidence.faults.effective_count if evidence.faults else 0
+        timings = compute_timings(state, statistics, shards, audit, now)
+        fraction, seconds_left = self._get_phase_progress(timings.load_seconds)
         warnings = [
-            *describe_weak_settings(spec),
-            *describe_paused_load(self.state.paused_load_seconds, timings.load_seconds),
-            *self.monitor.get_warnings(),
-            *describe_unconfirmed_faults(faults),
+            *describe_weak_settings(self._spec),
+            *describe_paused_load(statistics.paused_seconds, timings.load_seconds),
+            *describe_lost_hosts(evidence.drain),
+            *machine.warnings,
+            *audit.warnings,
+            *components.monitor.get_warnings(),
+            *describe_unconfirmed_faults(events),
         ]
         return structs.replace(
             self._template,
             verdict=outcome,
             reasons=reasons,
-            finding_count=self.ledger.count,
-            waived_finding_count=self.ledger.waived_count,
-            finding_groups=groups,
-            counts=counts,
+            finding_count=self._ledger.count,
+            waived_finding_count=self._ledger.waived_count,
+            finding_groups=evidence.finding_groups,
+            counts=compute_counts(shards, audit, effective_count * self._evidence.can_pass()),
             timings=timings,
-            coverage=compute_coverage(shards, audit, faults),
-            faults=faults,
-            phase=phase,
-            phase_begin_seconds=self.state.phase_begin_seconds,
+            coverage=compute_coverage(shards, audit, effective_count),
+            heal_times=audit.heal_times,
+            faults=events,
+            wall_clock_anchors=components.timeline.wall_clock_anchors,
+            phase=state.phase,
+            phase_begin_seconds=dict(state.phase_begin_seconds),
             seconds=round(now, 3),
             phase_fraction=fraction,
             phase_seconds_left=seconds_left,
-            sample=self._sample if phase == "load" else None,
+            waiting_for=components.watchdog.probe.wait_description
+            or machine.describe_wait(_MIN_SHOWN_WAIT_SECONDS),
+            sample=components.recorder.sample if state.phase == "load" else None,
             warnings=warnings[:_MAX_LISTED_ITEMS],
         )
 
-    def _get_progress(
-        self, audit: AuditProgress, load_seconds: float
-    ) -> tuple[float, float | None]:
-        duration = self.context.spec.scenario.duration
-        match self.state.phase:
+    def _get_phase_progress(self, load_seconds: float) -> tuple[float, float | None]:
+        """Return the completed fraction of the phase, and the seconds that are left of it."""
+        duration = self._spec.scenario.duration
+        match self._machine.state.phase:
             case "prefill":
-                return self._prefill_fraction, None
+                return self.prefill_fraction, None
             case "load" if duration:
                 return min(1.0, load_seconds / duration), max(0.0, duration - load_seconds)
             case "heal_window" | "final_audit":
-                return audit.fraction, audit.seconds_left
+                return self.audit_progress.fraction, self.audit_progress.seconds_left
             case "done":
                 return 1.0, None
         return 0.0, None

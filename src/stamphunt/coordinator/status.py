@@ -1,17 +1,17 @@
 """Assembles the verdict so far from what the coordinator's parts know."""
 
 import platform
+import time
 from collections.abc import Sequence
 from importlib.metadata import version
 
 from stamphunt.audit.auditor import AuditProgress
+from stamphunt.coordinator.load_recorder import LoadStatistics
 from stamphunt.coordinator.state import CoordinatorState
-from stamphunt.coordinator.verdict import has_effect
 from stamphunt.judge.client import ShardStatus
 from stamphunt.model.histogram import create_histogram, get_percentile_ms
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario_file import describe_scenario
-from stamphunt.model.timeline import FaultEvent
 from stamphunt.model.verdict import Counts, Coverage, Timings, Verdict
 
 
@@ -23,6 +23,7 @@ def create_verdict(spec: RunSpec) -> Verdict:
         reasons=["the nodes are starting"],
         waivers=spec.scenario.waivers,
         heal_window_seconds=spec.contract.heal_window,
+        label=spec.label,
         run_id=f"{spec.layout.run_id:016x}",
         seed=spec.scenario.seed,
         versions={
@@ -54,12 +55,13 @@ def compute_counts(
     if audit is not None:
         counts.blocks_read_back = audit.blocks_read_back
         counts.replica_blocks_verified = audit.replica_blocks_verified
+        counts.replica_blocks_holes = audit.replica_blocks_holes
         counts.replica_blocks_pending = audit.replica_blocks_pending
     return counts
 
 
 def compute_coverage(
-    shards: Sequence[ShardStatus], audit: AuditProgress | None, faults: Sequence[FaultEvent]
+    shards: Sequence[ShardStatus], audit: AuditProgress | None, effective_fault_count: int
 ) -> Coverage:
     acknowledged = _sum_counts(shards, "writes_acknowledged")
     unchecked = _sum_counts(shards, "writes_overwritten_unread")
@@ -67,7 +69,7 @@ def compute_coverage(
         checked_write_fraction=round(1 - unchecked / acknowledged, 6) if acknowledged else 0.0,
         unknown_writes_applied=_sum_counts(shards, "unknown_writes_applied"),
         unknown_writes_not_applied=_sum_counts(shards, "unknown_writes_not_applied"),
-        faults_with_effect=sum(map(has_effect, faults)),
+        faults_with_effect=effective_fault_count,
     )
     if audit is not None:
         coverage.audited_bytes_by_server = audit.audited_bytes_by_server
@@ -77,19 +79,29 @@ def compute_coverage(
 
 
 def compute_timings(
-    state: CoordinatorState, shards: Sequence[ShardStatus], audit: AuditProgress | None, now: float
+    state: CoordinatorState,
+    statistics: LoadStatistics,
+    shards: Sequence[ShardStatus],
+    audit: AuditProgress | None,
+    now: float,
 ) -> Timings:
     lag_histogram = sum((shard.lag_histogram for shard in shards), create_histogram())
+    # The run clock stands still while the coordinator is down, but the user waits for that too.
+    wait_seconds = state.get_seconds_between("drain", "done", now)
+    if state.load_end_unix_time is not None:
+        wait_seconds = max(wait_seconds, round(time.time() - state.load_end_unix_time, 3))
+    elif "heal_window" in state.phase_begin_seconds:  # `verify` has no load
+        wait_seconds = state.get_seconds_between("starting", "done", now)
     return Timings(
         startup_seconds=state.get_seconds_between("starting", "prefill", now),
         prefill_seconds=state.get_seconds_between("prefill", "load", now),
         load_seconds=state.get_seconds_between("load", "drain", now),
         final_audit_seconds=round(audit.scan_seconds, 3) if audit else 0.0,
-        time_to_verdict_seconds=state.get_seconds_between("drain", "done", now),
-        journal_wait_p50_ms=get_percentile_ms(state.journal_wait_histogram, 50),
-        journal_wait_p99_ms=get_percentile_ms(state.journal_wait_histogram, 99),
-        journal_wait_max_ms=round(state.journal_wait_max_seconds * 1000, 3),
+        time_to_verdict_seconds=wait_seconds,
+        journal_wait_p50_ms=get_percentile_ms(statistics.journal_wait_histogram, 50),
+        journal_wait_p99_ms=get_percentile_ms(statistics.journal_wait_histogram, 99),
+        journal_wait_max_ms=round(statistics.journal_wait_max_seconds * 1000, 3),
         judge_lag_p99_ms=get_percentile_ms(lag_histogram, 99),
-        blind_interval_p50_ms=get_percentile_ms(state.blind_interval_histogram, 50),
-        blind_interval_p99_ms=get_percentile_ms(state.blind_interval_histogram, 99),
+        blind_interval_p50_ms=get_percentile_ms(statistics.blind_interval_histogram, 50),
+        blind_interval_p99_ms=get_percentile_ms(statistics.blind_interval_histogram, 99),
     )

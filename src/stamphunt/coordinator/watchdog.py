@@ -1,62 +1,98 @@
-"""Follows the judges, and gives up when the checker's own services stay unavailable."""
+"""Follows the judges, and notices when the checker's own services stay unavailable."""
 
 import asyncio
-import time
+from collections.abc import Awaitable, Callable
 
+from stamphunt.coordinator.phases import get_outage_timeout
 from stamphunt.judge.client import HistoryClient, ShardStatus
 from stamphunt.metadata.retry import retry_until_available
+from stamphunt.metadata.store import MetadataStore
 from stamphunt.runtime.context import NodeContext
 
 _POLL_INTERVAL_SECONDS = 0.25
 _PROBE_INTERVAL_SECONDS = 5.0
-_OUTAGE_MARGIN_SECONDS = 120.0
+_PROBE_KEY = "coordinator/probe"
 
 
-class CheckerUnavailableError(Exception):
-    """The journal, the judges or the metadata store did not come back."""
+class ServiceProbe:
+    """Waits for one service at a time, and says which one does not answer."""
+
+    def __init__(self, timeout: float) -> None:
+        self._timeout = timeout
+        self._last_error = ""
+        self.wait_description = ""  # empty while the service answers promptly
+        self.failure = ""  # set once a service has been unavailable for `timeout`
+
+    async def wait_for_service(self, name: str, request: Awaitable[object]) -> None:
+        """Count in steps, so that a pause of this process does not use up the timeout."""
+        task, seconds = asyncio.ensure_future(request), 0
+        try:
+            while not (await asyncio.wait([task], timeout=1))[0]:
+                seconds += 1
+                cause = f": {self._last_error}" if self._last_error else ""
+                if seconds >= self._timeout:
+                    self.failure = f"the checker's {name} did not answer for {seconds} s{cause}"
+                    return
+                if seconds > 1:
+                    self.wait_description = (
+                        f"waiting for the checker's {name} "
+                        f"({seconds} of {self._timeout:.0f} s){cause}"
+                    )
+            task.result()
+        finally:
+            task.cancel()
+            self.wait_description = self._last_error = ""
+
+    async def wait_for_metadata(
+        self, metadata: MetadataStore, read: Callable[[], Awaitable[object]] | None = None
+    ) -> None:
+        """Probe with a write, and then `read`: etcd still serves reads during a quota alarm."""
+
+        def note_error(error: Exception) -> None:
+            self._last_error = str(error)
+
+        async def access_store() -> None:
+            await retry_until_available(lambda: metadata.put(_PROBE_KEY, b""), note_error)
+            if read is not None:
+                await read()
+
+        await self.wait_for_service("metadata store", access_store())
 
 
-class HistoryWatch:
+class Watchdog:
     def __init__(self, context: NodeContext, history: HistoryClient) -> None:
         self._context = context
         self._history = history
-        self._refreshed_at = time.monotonic()
+        self._get_time = asyncio.get_running_loop().time
+        self._refreshed_at = self._get_time()
+        self.probe = ServiceProbe(get_outage_timeout(context.spec))
         self.shards: list[ShardStatus] = []
-        self.history_lost = False
-        self.failure = ""
+        self.lost_shards: set[int] = set()  # where records are lost
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._probe_services())
             while True:
-                await self.refresh()
+                await self.refresh_shards()
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
-    async def refresh(self) -> None:
+    async def refresh_shards(self) -> None:
         shards = range(self._context.spec.layout.shard_count)
         self.shards = await asyncio.gather(*map(self._history.get_status, shards))
-        self.history_lost |= any(shard.history_lost for shard in self.shards)
-        self._refreshed_at = time.monotonic()
+        self.lost_shards.update(index for index in shards if self.shards[index].history_lost)
+        self._refreshed_at = self._get_time()
 
     def get_lag_seconds(self) -> float:
         """Return the largest judge lag. It grows while a judge does not answer."""
-        silence = time.monotonic() - self._refreshed_at - _POLL_INTERVAL_SECONDS
+        silence = self._get_time() - self._refreshed_at - _POLL_INTERVAL_SECONDS
         return max((shard.lag_seconds for shard in self.shards), default=0.0) + max(0.0, silence)
 
     async def _probe_services(self) -> None:
-        durations = [fault.duration for fault in self._context.spec.scenario.faults]
-        limit = _OUTAGE_MARGIN_SECONDS + max((d for d in durations if d != "forever"), default=0)
-        metadata = self._context.metadata
-        probes = {
-            "metadata store": lambda: retry_until_available(lambda: metadata.get("probe")),
-            "journal": self._history.take_generation,
-            "judges": self.refresh,
-        }
-        while True:
+        probe = self.probe
+        requests = {"journal": self._history.take_generation, "judges": self.refresh_shards}
+        while not probe.failure:
             await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
-            for name, probe in probes.items():
-                try:
-                    await asyncio.wait_for(probe(), limit)
-                except TimeoutError:
-                    self.failure = f"the checker's {name} did not answer for {limit:g} s"
-                    raise CheckerUnavailableError(self.failure) from None
+            await probe.wait_for_metadata(self._context.metadata)
+            for name, send_request in requests.items():
+                if not probe.failure:
+                    await probe.wait_for_service(name, send_request())

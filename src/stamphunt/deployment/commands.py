@@ -9,6 +9,8 @@ from pathlib import Path
 
 from msgspec import structs
 
+from stamphunt.archive.saved_shard import has_saved_history, remove_staged_shards
+from stamphunt.coordinator.result_files import ResultFiles
 from stamphunt.coordinator.status import create_verdict
 from stamphunt.deployment.announcement import announce_run, read_current_run
 from stamphunt.deployment.cluster_file import Cluster, load_cluster
@@ -19,7 +21,7 @@ from stamphunt.deployment.status_query import mark_as_stopped
 from stamphunt.faults.environment import enter_fault_namespaces
 from stamphunt.faults.host_config import HostConfig, load_host_config
 from stamphunt.faults.validation import check_faults
-from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.errors import ConfigurationError, RunAbortedError
 from stamphunt.model.fault_coverage import FaultCoverage
 from stamphunt.model.output_files import (
     CLUSTER_LINK,
@@ -59,7 +61,7 @@ def run_scenario(
     config = load_host_config(host_config)
     if resume:
         spec = files.read_spec(directory)
-        if _has_finished(directory):
+        if is_run_complete(directory):
             return files.read_verdict(directory)
         cluster = _load_cluster_of_run(directory, cluster_file)
     else:
@@ -75,7 +77,8 @@ def run_scenario(
         if cluster_file:
             (directory / CLUSTER_LINK).symlink_to(cluster_file.absolute())
     with files.lock_run_directory(directory):
-        (directory / VERDICT_FILE).unlink(missing_ok=True)
+        if not files.has_final_verdict(directory):
+            (directory / VERDICT_FILE).unlink(missing_ok=True)
         return _execute_run(_prepare_machine(spec, directory, cluster, False), config, on_status)
 
 
@@ -89,7 +92,7 @@ def verify_run(
     directory = directory.absolute()
     spec = files.read_spec(directory)
     config = load_host_config(host_config)
-    if not _has_finished(directory):
+    if not files.has_final_verdict(directory):
         raise ConfigurationError(f"the run in {directory} has not finished; continue it first")
     cluster = _load_cluster_of_run(directory, cluster_file)
     if cluster is None and not (directory / METADATA_FILE).exists():
@@ -102,9 +105,14 @@ def verify_run(
         return _execute_run(_prepare_machine(spec, directory, cluster, True), config, on_status)
 
 
-def _has_finished(directory: Path) -> bool:
-    has_verdict = (directory / VERDICT_FILE).exists()
-    return has_verdict and files.read_verdict(directory).phase == "done"
+def is_run_complete(directory: Path) -> bool:
+    """Return whether the run has written its verdict and saved its history."""
+    if not files.has_final_verdict(directory):
+        return False
+    spec = files.read_spec(directory)
+    if spec.scenario.checker.copy_history:
+        return has_saved_history(directory, spec)
+    return not files.read_verdict(directory).archive_error
 
 
 def _load_cluster_of_run(directory: Path, cluster_file: Path | None) -> Cluster | None:
@@ -153,7 +161,8 @@ def _prepare_machine(
 
 
 def _execute_run(run: MachineRun, config: HostConfig, on_status: StatusCallback) -> Verdict:
-    results = run.directory / VERIFY_DIRECTORY if run.is_verify else run.directory
+    result_files = ResultFiles(run.directory, run.is_verify)
+    results = result_files.directory
     status_path = results / STATUS_FILE
     if not status_path.exists():
         files.write_json(status_path, create_verdict(run.spec))
@@ -172,12 +181,26 @@ def _execute_run(run: MachineRun, config: HostConfig, on_status: StatusCallback)
             announce_run(run.cluster, run.spec, True, run.is_verify)
         with contextlib.suppress(KeyboardInterrupt):
             run_agent(run, config, watch_status)
+    except RunAbortedError as error:
+        _write_results(run, result_files, str(error))
+        raise
     finally:
+        result_files.release_space()
         if run.cluster is not None:
             with contextlib.suppress(ConfigurationError):
                 announce_run(run.cluster, run.spec, False)
-    if not _has_finished(results):
-        status = mark_as_stopped(read_json(status_path, Verdict))
+    return _write_results(run, result_files)
+
+
+def _write_results(run: MachineRun, result_files: ResultFiles, abort_reason: str = "") -> Verdict:
+    """Write the reports, and the verdict of a run that stopped early."""
+    results = result_files.directory
+    remove_staged_shards(run.directory)
+    result_files.release_space()
+    if not result_files.has_final_verdict():
+        if abort_reason:
+            result_files.add_reason(abort_reason)
+        status = mark_as_stopped(read_json(results / STATUS_FILE, Verdict))
         files.write_json(results / VERDICT_FILE, status)
     write_reports(results)
     return files.read_verdict(results)

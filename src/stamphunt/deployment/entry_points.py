@@ -12,6 +12,7 @@ import uvloop
 
 from stamphunt.agent.processes import Process
 from stamphunt.agent.spawner import Event, Failed, Ready, Start
+from stamphunt.archive.service import ArchiveService
 from stamphunt.audit.expected.service import serve_expected_trees
 from stamphunt.audit.scanner.readback import serve_readback
 from stamphunt.audit.scanner.replica import serve_scanner
@@ -126,6 +127,7 @@ async def _run_kind(run: MachineRun, process: Process, context: NodeContext, wri
         case "judge":
             judges = JudgeService(context)
             serve_expected_trees(context, judges)
+            ArchiveService(context)
             await judges.run()
         case "relay":
             await run_relay(context)

@@ -2,6 +2,10 @@
 
 One process owns the file and serves it to the others (`metadata.remote`). If every node opened the
 file, a node that is paused while it holds SQLite's write lock would block all the others.
+
+SQLite has no page checksums, and silently ignores a write-ahead log from its first damaged frame
+on. So each commit also stores a digest of all entries and a commit count, and a witness file
+repeats that count.
 """
 
 import asyncio
@@ -11,10 +15,22 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
 
+from msgspec import msgpack
+from xxhash import xxh3_64_intdigest
+
 from stamphunt.metadata.store import ABSENT, Entry, MetadataUnavailableError
+from stamphunt.metadata.witness import MetadataDamagedError, VersionWitness
+from stamphunt.model.errors import ConfigurationError
 
 T = TypeVar("T")
 
+_ENVIRONMENT_ERROR_CODES = (
+    sqlite3.SQLITE_BUSY,
+    sqlite3.SQLITE_CANTOPEN,
+    sqlite3.SQLITE_FULL,
+    sqlite3.SQLITE_IOERR,
+    sqlite3.SQLITE_READONLY,
+)
 _SCHEMA = """
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
@@ -22,6 +38,7 @@ PRAGMA user_version = 1;
 CREATE TABLE IF NOT EXISTS entries (
     version INTEGER PRIMARY KEY AUTOINCREMENT, key TEXT UNIQUE NOT NULL, value BLOB NOT NULL
 );
+CREATE TABLE IF NOT EXISTS summary (commit_count INTEGER NOT NULL, digest INTEGER NOT NULL);
 """
 
 
@@ -29,8 +46,16 @@ class SqliteStore:
     """Concurrent changes share one transaction. Reads see the last commit and do not wait."""
 
     def __init__(self, path: Path) -> None:
+        """Raises MetadataDamagedError."""
+        self._witness = VersionWitness(path.with_suffix(".version"))
         self._writer = sqlite3.connect(path, check_same_thread=False)
-        self._writer.executescript(_SCHEMA)
+        try:
+            self._writer.executescript(_SCHEMA)
+            self._verify_contents(str(path))
+        except sqlite3.DatabaseError as error:
+            if getattr(error, "sqlite_errorcode", 0) & 0xFF in _ENVIRONMENT_ERROR_CODES:
+                raise ConfigurationError(f"cannot open {path}: {error}") from error
+            raise MetadataDamagedError(str(path), str(error)) from error
         self._reader = sqlite3.connect(path)
         self._executor = ThreadPoolExecutor(1)
         self._queue: list[tuple[Callable[[], Any], asyncio.Future[Any]]] = []
@@ -56,17 +81,41 @@ class SqliteStore:
         await self._submit_change(lambda: self._replace_value(key, value))
 
     async def delete(self, key: str) -> None:
-        query = "DELETE FROM entries WHERE key = ?"
-        await self._submit_change(lambda: self._writer.execute(query, (key,)).rowcount)
+        await self._submit_change(lambda: self._delete_entry(key))
 
     def close(self) -> None:
         self._executor.shutdown()
         self._reader.close()
         self._writer.close()
 
-    def _replace_value(self, key: str, value: bytes) -> int | None:
-        query = "REPLACE INTO entries (key, value) VALUES (?, ?)"
-        return self._writer.execute(query, (key, value)).lastrowid
+    def _verify_contents(self, name: str) -> None:
+        ((result,),) = self._writer.execute("PRAGMA integrity_check(1)").fetchall()
+        if result != "ok":
+            raise MetadataDamagedError(name, result)
+        self._digest = 0
+        for key, value, version in self._writer.execute("SELECT key, value, version FROM entries"):
+            self._digest ^= _hash_entry(key, Entry(value, version))
+        summaries = self._writer.execute("SELECT commit_count, digest FROM summary").fetchall()
+        commit_count, digest = summaries[0] if summaries else (0, self._digest)
+        if digest != self._digest:
+            raise MetadataDamagedError(name, "its entries do not match their checksum")
+        self._witness.check_version(commit_count, f"{name} or its -wal file")
+        if not summaries:
+            with self._writer:
+                self._writer.execute("INSERT INTO summary VALUES (0, ?)", (digest,))
+
+    def _replace_value(self, key: str, value: bytes) -> int:
+        self._delete_entry(key)
+        query = "INSERT INTO entries (key, value) VALUES (?, ?)"
+        version = self._writer.execute(query, (key, value)).lastrowid
+        assert version is not None
+        self._digest ^= _hash_entry(key, Entry(value, version))
+        return version
+
+    def _delete_entry(self, key: str) -> None:
+        if entry := _select_entry(self._writer, key):
+            self._writer.execute("DELETE FROM entries WHERE key = ?", (key,))
+            self._digest ^= _hash_entry(key, entry)
 
     def _submit_change(self, change: Callable[[], T]) -> asyncio.Future[T]:
         future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
@@ -93,7 +142,17 @@ class SqliteStore:
 
     def _commit_changes(self, changes: list[Callable[[], Any]]) -> list[Any]:
         with self._writer:
-            return [change() for change in changes]
+            commit_count, self._digest = self._writer.execute("SELECT * FROM summary").fetchall()[0]
+            results = [change() for change in changes]
+            query = "UPDATE summary SET commit_count = ?, digest = ?"
+            self._writer.execute(query, (commit_count + 1, self._digest))
+        self._witness.record_version(commit_count + 1)
+        return results
+
+
+def _hash_entry(key: str, entry: Entry) -> int:
+    """The store's digest is the XOR of these hashes, which have 63 bits to fit an INTEGER."""
+    return xxh3_64_intdigest(msgpack.encode((key, entry))) >> 1
 
 
 def _select_entry(database: sqlite3.Connection, key: str) -> Entry | None:

@@ -3,15 +3,32 @@
 A part that is None was not collected. The verdict never reads that as "nothing happened".
 """
 
-from typing import Literal
+from typing import Literal, Self
 
 from msgspec import Struct, field
 
 from stamphunt.model.findings import FindingGroup
 from stamphunt.model.run import FORMAT_VERSION
+from stamphunt.model.verdict import RunPhase
 
 
-class OutcomeCounts(Struct, frozen=True, kw_only=True):
+class _Counters(Struct, frozen=True):
+    """Integer fields that are added and subtracted one by one."""
+
+    def __add__(self, other: Self) -> Self:
+        return self._add_multiple(other, 1)
+
+    def __sub__(self, other: Self) -> Self:
+        return self._add_multiple(other, -1)
+
+    def _add_multiple(self, other: Self, factor: int) -> Self:
+        names = self.__struct_fields__
+        return type(self)(
+            **{name: getattr(self, name) + factor * getattr(other, name) for name in names}
+        )
+
+
+class OutcomeCounts(_Counters, frozen=True, kw_only=True):
     """Block operations by outcome."""
 
     writes_acknowledged: int = 0
@@ -27,22 +44,8 @@ class OutcomeCounts(Struct, frozen=True, kw_only=True):
     def read_count(self) -> int:
         return self.reads_served + self.reads_failed
 
-    def __add__(self, other: "OutcomeCounts") -> "OutcomeCounts":
-        return self._add_multiple(other, 1)
 
-    def __sub__(self, other: "OutcomeCounts") -> "OutcomeCounts":
-        return self._add_multiple(other, -1)
-
-    def _add_multiple(self, other: "OutcomeCounts", factor: int) -> "OutcomeCounts":
-        return OutcomeCounts(
-            **{
-                name: getattr(self, name) + factor * getattr(other, name)
-                for name in self.__struct_fields__
-            }
-        )
-
-
-class BoundCounts(Struct, frozen=True, kw_only=True):
+class BoundCounts(_Counters, frozen=True, kw_only=True):
     """Operations by the width of their time bounds."""
 
     narrow: int = 0
@@ -67,10 +70,10 @@ class LoadEvidence(Struct, kw_only=True):
 
 
 class DrainEvidence(Struct, kw_only=True):
-    """Client hosts that may hold results which were never journaled."""
+    """Present once every surviving client host has journaled all results that it received."""
 
-    undrained_hosts: dict[int, str] = {}  # surviving hosts by index, with the cause
     lost_hosts: list[int] = []  # they did not come back
+    unkillable_processes: list[str] = []  # still in a call to the store
 
 
 class FaultEvidence(Struct, kw_only=True):
@@ -98,8 +101,12 @@ class AuditEvidence(Struct, kw_only=True):
 
 class RunEvidence(Struct, kw_only=True):
     format_version: int = FORMAT_VERSION
-    run_id: int
-    command: Literal["run", "verify"]  # `verify` has no load, drain, faults or probes
+    run_id: str
+    # Only "run" has a load, a drain, faults and probes. "check" stands for a saved run whose
+    # release wrote no evidence.
+    command: Literal["run", "verify", "check"]
+    phase: RunPhase
+    seconds: float = 0.0  # run seconds from the start to the verdict
     finding_groups: list[FindingGroup] = []
     checker_failures: list[str] = []  # why stamphunt itself gave up
     history: HistoryEvidence | None = None

@@ -4,7 +4,10 @@ from typing import Any, Literal
 
 from msgspec import Struct, field
 
+from stamphunt.model.fault_coverage import FaultCoverage
+from stamphunt.model.fault_event import WallClockAnchor
 from stamphunt.model.findings import FindingGroup
+from stamphunt.model.heal_times import HealTimes
 from stamphunt.model.run import FORMAT_VERSION
 from stamphunt.model.scenario import Waiver
 from stamphunt.model.timeline import FaultEvent
@@ -13,6 +16,7 @@ Outcome = Literal["pass", "fail", "pending", "inconclusive"]
 RunPhase = Literal["starting", "prefill", "load", "drain", "heal_window", "final_audit", "done"]
 
 EXIT_CODES: dict[Outcome, int] = {"pass": 0, "fail": 1, "pending": 3, "inconclusive": 3}
+ARCHIVE_PENDING = "the history has not been saved yet"
 
 
 class Counts(Struct, kw_only=True):
@@ -25,8 +29,10 @@ class Counts(Struct, kw_only=True):
     block_reads_mixed: int = 0  # legal mixes of versions, under `regular`
     blocks_prefilled: int = 0
     blocks_read_back: int = 0
-    replica_blocks_verified: int = 0
+    replica_blocks_verified: int = 0  # really read
+    replica_blocks_holes: int = 0
     replica_blocks_pending: int = 0
+    operations_without_outcome: int = 0  # lost with their client host
     faults_healed: int = 0  # server faults that missed writes, and whose replicas then matched
 
 
@@ -35,7 +41,7 @@ class Timings(Struct, kw_only=True):
     prefill_seconds: float = 0.0
     load_seconds: float = 0.0
     final_audit_seconds: float = 0.0
-    time_to_verdict_seconds: float = 0.0  # from the end of the load
+    time_to_verdict_seconds: float = 0.0  # real time from the end of the load to this file
     checker_cpu_seconds: float = 0.0
     target_cpu_seconds: float = 0.0
     journal_wait_p50_ms: float = 0.0
@@ -87,14 +93,20 @@ class Verdict(Struct, kw_only=True):
     counts: Counts = field(default_factory=Counts)
     timings: Timings = field(default_factory=Timings)
     coverage: Coverage = field(default_factory=Coverage)
+    fault_coverage: FaultCoverage = field(default_factory=FaultCoverage)
+    heal_times: HealTimes = field(default_factory=HealTimes)
     faults: list[FaultEvent] = []
+    wall_clock_anchors: list[WallClockAnchor] = []  # convert run seconds, for display
     phase: RunPhase = "starting"
     phase_begin_seconds: dict[RunPhase, float] = {}
     seconds: float = 0.0  # run seconds
     phase_fraction: float = 0.0  # progress of the current phase
     phase_seconds_left: float | None = None
+    waiting_for: str = ""  # what the current step is waiting for, once that takes long
     sample: Sample | None = None  # the newest
     warnings: list[str] = []
+    archive_error: str = ""  # why `history/` is absent or incomplete
+    label: str = ""  # names the release under test
     run_id: str
     seed: int
     versions: dict[str, str] = {}

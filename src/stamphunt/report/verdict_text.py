@@ -14,9 +14,9 @@ _MAX_LIST_LINES = 8
 MAX_REASONS = _MAX_LIST_LINES + len(FindingKind)
 
 
-def join_limited(items: Sequence[str], limit: int) -> str:
+def join_limited(items: Sequence[str], limit: int, separator: str = ", ") -> str:
     rest = f" and {len(items) - limit:,} more" if len(items) > limit else ""
-    return ", ".join(items[:limit]) + rest
+    return separator.join(items[:limit]) + rest
 
 
 def limit_lines(lines: Sequence[str], limit: int = _MAX_LIST_LINES) -> list[str]:
@@ -97,7 +97,9 @@ def describe_phase(status: Verdict) -> str:
 
 
 def describe_progress(status: Verdict) -> str:
-    parts = [describe_phase(status)]
+    if status.phase == "done":
+        return f"verdict: {status.verdict} | {format_count(status.finding_count, 'finding')}"
+    parts = [describe_phase(status), *filter(None, [status.waiting_for])]
     if status.phase == "load" and (sample := status.sample):
         parts += [
             f"{sample.block_writes_per_second:,.0f} of "
@@ -113,7 +115,8 @@ def describe_progress(status: Verdict) -> str:
 
 def list_warnings(status: Verdict) -> list[str]:
     is_limited = status.phase == "load" and status.sample and status.sample.checker_limits_load
-    return [*([CHECKER_LIMIT_WARNING] if is_limited else []), *status.warnings]
+    first = [CHECKER_LIMIT_WARNING if is_limited else "", status.archive_error]
+    return [*filter(None, first), *status.warnings]
 
 
 def describe_writes(counts: Counts) -> str:
@@ -132,6 +135,7 @@ def describe_verdict(verdict: Verdict) -> list[str]:
         "Block reads": f"{counts.block_reads_judged:,} judged, {counts.block_reads_failed:,} "
         f"failed, {counts.block_reads_abandoned:,} abandoned",
         "Replica blocks": f"{counts.replica_blocks_verified:,} verified, "
+        f"{counts.replica_blocks_holes:,} in holes, "
         f"{counts.replica_blocks_pending:,} pending",
         "Coverage": f"{format_fraction(coverage.checked_write_fraction)} of the acknowledged "
         "writes were checked before an overwrite",

@@ -36,6 +36,11 @@ def read_verdict(directory: Path) -> Verdict:
     return read_json(directory / name, Verdict)
 
 
+def has_final_verdict(directory: Path) -> bool:
+    """A run that was stopped has a verdict file too, in an earlier phase."""
+    return (directory / VERDICT_FILE).exists() and read_verdict(directory).phase == "done"
+
+
 def create_run_directory(directory: Path) -> None:
     try:
         directory.mkdir(parents=True, exist_ok=True)

@@ -1,0 +1,38 @@
+"""Creates the coordinator's components, and connects them."""
+
+from stamphunt.audit.auditor import Auditor
+from stamphunt.audit.worker.investigator import Investigator
+from stamphunt.coordinator.load_recorder import LoadRecorder
+from stamphunt.coordinator.monitor import MachineMonitor
+from stamphunt.coordinator.watchdog import Watchdog
+from stamphunt.coordinator.writers import WriterReaper
+from stamphunt.faults.injector import FaultInjector
+from stamphunt.faults.timeline import Timeline
+from stamphunt.findings.collector import FindingCollector
+from stamphunt.journal.client import JournalClient
+from stamphunt.judge.client import HistoryClient
+from stamphunt.runtime.context import NodeContext
+from stamphunt.targets.control import TargetControl
+
+
+class Components:
+    def __init__(self, context: NodeContext, timeline: Timeline, is_verify: bool) -> None:
+        """`timeline` must be loaded."""
+        self.context = context
+        self.timeline = timeline
+        self.journal = journal = JournalClient(context)
+        self.history = history = HistoryClient(context, journal)
+        self.target = target = TargetControl(context)
+        self.monitor = MachineMonitor(context, timeline)
+        timeline.on_refresh = self.monitor.refresh
+        self.watchdog = Watchdog(context, history)
+        self.injector = FaultInjector(context, timeline)
+        self.reaper = WriterReaper(context, history, target, timeline)
+        self.recorder = LoadRecorder(context, timeline, self.watchdog)
+        investigator = Investigator(context, history, timeline, target.get_placement)
+        self.collector = FindingCollector(
+            context, history, journal, investigator.investigate, is_durable=not is_verify
+        )
+        self.auditor = Auditor(
+            context, history, self.collector, investigator, timeline, target.get_placement
+        )

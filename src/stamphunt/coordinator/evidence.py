@@ -1,0 +1,113 @@
+"""Collects a run's evidence from the coordinator's components."""
+
+from collections.abc import Sequence
+
+from msgspec import structs
+
+from stamphunt.coordinator.components import Components
+from stamphunt.coordinator.load_recorder import count_bounds
+from stamphunt.coordinator.phases import PhaseMachine
+from stamphunt.coordinator.status import compute_counts
+from stamphunt.model.evidence import (
+    AuditEvidence,
+    FaultEvidence,
+    HistoryEvidence,
+    LoadEvidence,
+    OutcomeCounts,
+    ProbeEvidence,
+    RunEvidence,
+)
+from stamphunt.model.timeline import FaultEvent
+
+
+class EvidenceCollector:
+    """A part of the evidence stays absent until the step that establishes it has recorded it."""
+
+    def __init__(self, components: Components, machine: PhaseMachine) -> None:
+        self._components = components
+        self._machine = machine
+        self._history: HistoryEvidence | None = None
+        self._audit: AuditEvidence | None = None
+        self._probes: ProbeEvidence | None = None
+
+    def record_audit(self) -> None:
+        progress = self._components.auditor.get_progress()
+        incomplete = [] if progress.is_complete else ["the final audit has not finished"]
+        self._audit = AuditEvidence(pending_reasons=progress.pending_reasons or incomplete)
+
+    def record_history(self) -> None:
+        watchdog = self._components.watchdog
+        counts = compute_counts(watchdog.shards, None, 0)
+        self._history = HistoryEvidence(
+            gaps=self._describe_history_gaps(),
+            outcomes=OutcomeCounts(
+                writes_acknowledged=counts.block_writes_acknowledged,
+                writes_failed=counts.block_writes_unknown + counts.block_writes_refused,
+                reads_served=counts.block_reads_judged,
+                reads_failed=counts.block_reads_failed + counts.block_reads_abandoned,
+            ),
+            operations_without_outcome=counts.operations_without_outcome,
+            bounds=count_bounds(watchdog.shards),
+        )
+
+    def record_probes(self, probes: ProbeEvidence) -> None:
+        self._probes = probes
+
+    def can_pass(self) -> bool:
+        """Return False if the findings, the audit or the history already rule out `pass`."""
+        ledger = self._components.collector.ledger
+        is_audited = self._audit is not None and not self._audit.pending_reasons
+        has_gaps = bool(self._components.watchdog.lost_shards)
+        return is_audited and not has_gaps and ledger.count == ledger.waived_count
+
+    def build_evidence(self, faults: FaultEvidence | None) -> RunEvidence:
+        """`faults` is a result of `build_fault_evidence`."""
+        components, machine, state = self._components, self._machine, self._machine.state
+        now, statistics = components.timeline.get_time(), components.recorder.statistics
+        failures = [*filter(None, [machine.failure]), *state.expired_steps.values()]
+        load = LoadEvidence(
+            seconds=state.get_seconds_between("load", "drain", now),
+            outcomes_outside_faults=statistics.outcomes_outside_faults,
+            bounds_during_faults=statistics.bounds_during_faults,
+        )
+        unkillable = components.monitor.list_unkillable_processes()
+        return RunEvidence(
+            run_id=f"{components.context.spec.layout.run_id:016x}",
+            command="verify" if machine.job == "verify" else "run",
+            phase=state.phase,
+            seconds=state.get_seconds_between("starting", "done", now),
+            finding_groups=components.collector.ledger.get_groups(),
+            checker_failures=failures + ([] if self._history else self._describe_history_gaps()),
+            history=self._history,
+            load=load if "drain" in state.phase_begin_seconds else None,
+            drain=state.drain and structs.replace(state.drain, unkillable_processes=unkillable),
+            faults=faults,
+            probes=self._probes,
+            audit=self._audit,
+        )
+
+    def build_fault_evidence(self) -> FaultEvidence | None:
+        """Its cost grows with the number of events."""
+        if self._machine.job == "verify":
+            return None
+        events: Sequence[FaultEvent] = self._components.timeline.get_events()
+        scenario = self._components.context.spec.scenario
+        return FaultEvidence(
+            planned_count=sum(event.planned for event in events),
+            carried_out_count=sum(event.planned and event.confirmed for event in events),
+            effective_count=sum(
+                event.role in ("server", "metadata") and event.confirmed and event.block_writes > 0
+                for event in events
+            ),
+            expects_effect=any(fault.role == "server" for fault in scenario.faults),
+            errors=[
+                f"fault {event.action} on {event.node} failed: {event.error}"
+                for event in events
+                if event.error
+            ],
+            stall_seconds=self._components.timeline.health.get_stall_seconds(),
+        )
+
+    def _describe_history_gaps(self) -> list[str]:
+        shards = sorted(self._components.watchdog.lost_shards)
+        return [f"part of the history was lost, in shards {shards}"] if shards else []

@@ -1,0 +1,81 @@
+"""The steps from the start of the clients to the end of the drain."""
+
+import asyncio
+import logging
+
+from stamphunt.coordinator.components import Components
+from stamphunt.coordinator.lost_hosts import select_lost_hosts
+from stamphunt.coordinator.placement_watch import wait_for_placement_change
+from stamphunt.coordinator.state import CoordinatorState
+from stamphunt.model.evidence import DrainEvidence
+from stamphunt.model.output_files import FINISH_REQUEST_FILE
+from stamphunt.model.placement import Placement
+from stamphunt.workload.controller import LoadController
+
+logger = logging.getLogger(__name__)
+
+_TICK_SECONDS = 0.05
+
+
+class LoadDriver:
+    def __init__(
+        self, components: Components, state: CoordinatorState, placement: Placement
+    ) -> None:
+        self._components = components
+        self._context = context = components.context
+        self._state = state
+        self._placement = placement
+        self._controller = LoadController(
+            context, placement, components.timeline, components.auditor.get_unaudited_faults
+        )
+        self.undrained_hosts: dict[int, str] = {}  # with the cause
+
+    async def run(self) -> None:
+        """Serve the relays until cancelled."""
+        components = self._components
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._controller.run())
+            group.create_task(self._watch_placement())
+            group.create_task(components.reaper.run())
+            await components.recorder.run(self._controller, lambda: self._state.phase == "load")
+
+    async def wait_for_clients(self) -> None:
+        await self._controller.wait_for_clients()
+        await self._components.history.wait_for_judges()
+
+    async def apply_load(self) -> None:
+        """Return after the scenario's duration, or when `stamphunt finish` asks."""
+        components, scenario = self._components, self._context.spec.scenario
+        finish_request = self._context.machine_directory / FINISH_REQUEST_FILE
+
+        def get_elapsed_seconds() -> float:
+            return self._state.get_seconds_between("load", "drain", components.timeline.get_time())
+
+        while (elapsed := get_elapsed_seconds()) < scenario.duration:
+            if finish_request.exists():
+                break
+            is_lagging = components.watchdog.get_lag_seconds() > scenario.checker.max_judge_lag
+            self._controller.set_load(elapsed, is_lagging)
+            await asyncio.sleep(_TICK_SECONDS)
+            if is_lagging:
+                components.recorder.add_paused_seconds(get_elapsed_seconds() - elapsed)
+        self._controller.set_load(None, False)
+
+    async def drain_hosts(self) -> DrainEvidence:
+        """Return once every client host has journaled all of its results, or is lost."""
+        timeline = self._components.timeline
+        lost_hosts: list[int] = []
+        while not await self._controller.drain(5.0):
+            hosts = range(self._context.spec.get_node_count("client"))
+            if lost_hosts := await select_lost_hosts(self._context, timeline, hosts):
+                break
+        await self._components.recorder.save_statistics(self._controller)
+        return DrainEvidence(lost_hosts=lost_hosts)
+
+    async def _watch_placement(self) -> None:
+        if not self._context.spec.contract.confirms_fences:
+            await wait_for_placement_change(
+                self._context, self._state, self._placement, self._components.target.get_placement
+            )
+            logger.warning("the placement changed; any server fault now delays all write fences")
+            self._controller.mark_placement_stale()

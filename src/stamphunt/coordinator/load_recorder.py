@@ -1,0 +1,170 @@
+"""Samples the load, and keeps what only the coordinator knows about it across restarts."""
+
+import asyncio
+import contextlib
+import math
+from collections import deque
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+from msgspec import Struct, field, json, structs
+
+from stamphunt.agent.protocol import MAX_UNNOTICED_OUTAGE_SECONDS
+from stamphunt.coordinator.watchdog import Watchdog
+from stamphunt.faults.timeline import Timeline
+from stamphunt.judge.client import ShardStatus
+from stamphunt.metadata.stored_value import StoredValue
+from stamphunt.model.arrays import Int64Array
+from stamphunt.model.evidence import BoundCounts, OutcomeCounts
+from stamphunt.model.fault_event import STALL_ACTION, FaultEvent
+from stamphunt.model.histogram import create_histogram
+from stamphunt.model.output_files import SAMPLES_FILE
+from stamphunt.model.verdict import Sample
+from stamphunt.runtime.context import NodeContext
+from stamphunt.workload.controller import LoadController
+
+_STATISTICS_KEY = "coordinator/load"
+_SAMPLE_INTERVAL_SECONDS = 1.0
+_MAX_RECENT_INTERVALS = 120  # that a late event can still exclude
+_MAX_REPORT_DELAY_SECONDS = 60.0  # of the writes that a relay counted during a fault
+
+
+class LoadStatistics(Struct, kw_only=True):
+    journal_wait_histogram: Int64Array = field(default_factory=create_histogram)
+    blind_interval_histogram: Int64Array = field(default_factory=create_histogram)
+    journal_wait_max_seconds: float = 0.0
+    paused_seconds: float = 0.0  # while the judge lag exceeded its limit
+    outcomes_outside_faults: OutcomeCounts = field(default_factory=OutcomeCounts)
+    bounds_during_faults: BoundCounts = field(default_factory=BoundCounts)
+
+
+def count_bounds(shards: Iterable[ShardStatus]) -> BoundCounts:
+    return BoundCounts()
+
+
+class _OutcomeInterval(NamedTuple):
+    begin_seconds: float
+    end_seconds: float
+    counts: OutcomeCounts
+
+
+class UndisturbedOutcomes:
+    """Adds up outcomes, apart from those around an event that the relays could not foresee.
+
+    A crash or a stall enters the timeline up to `notice_seconds` after it began, and the calls
+    that it delayed time out up to `operation_timeout` later.
+    """
+
+    def __init__(self, notice_seconds: float, operation_timeout: float) -> None:
+        self._notice_seconds = notice_seconds
+        self._operation_timeout = operation_timeout
+        self._disturbed_until = -math.inf
+        self._recent: deque[_OutcomeInterval] = deque()
+        self.total = OutcomeCounts()
+
+    def add_interval(self, begin_seconds: float, end_seconds: float, counts: OutcomeCounts) -> None:
+        if begin_seconds >= self._disturbed_until:
+            self._recent.append(_OutcomeInterval(begin_seconds, end_seconds, counts))
+            self.total += counts
+        if len(self._recent) > _MAX_RECENT_INTERVALS:
+            self._recent.popleft()
+
+    def add_event(self, event: FaultEvent) -> None:
+        """Call after `add_interval` with each event that has changed during that interval."""
+        if event.planned:
+            return
+        # The relays exclude the rest of a fault themselves.
+        end_seconds = event.end_seconds if event.action == STALL_ACTION else None
+        first = event.begin_seconds - self._notice_seconds
+        last = (end_seconds or event.begin_seconds) + self._operation_timeout
+        self._disturbed_until = max(self._disturbed_until, last)
+        for interval in list(self._recent):
+            if interval.end_seconds > first and interval.begin_seconds < last:
+                self._recent.remove(interval)
+                self.total -= interval.counts
+
+
+class LoadRecorder:
+    def __init__(self, context: NodeContext, timeline: Timeline, watchdog: Watchdog) -> None:
+        self._timeline = timeline
+        self._watchdog = watchdog
+        self._samples_path = context.machine_directory / SAMPLES_FILE
+        self._stored = StoredValue(context.metadata, _STATISTICS_KEY, LoadStatistics)
+        self._earlier = LoadStatistics()  # as saved by earlier coordinators
+        self._outcomes = UndisturbedOutcomes(
+            MAX_UNNOTICED_OUTAGE_SECONDS, context.spec.scenario.workload.operation_timeout
+        )
+        self._bounds_during_faults = BoundCounts()
+        self._paused_seconds = 0.0
+        self._recorded_seconds = timeline.get_time()
+        self.statistics = LoadStatistics()
+        self.sample: Sample | None = None  # the newest
+
+    async def load_statistics(self) -> None:
+        self.statistics = self._earlier = await self._stored.load_value()
+
+    def add_paused_seconds(self, seconds: float) -> None:
+        self._paused_seconds += seconds
+
+    async def run(self, controller: LoadController, is_loading: Callable[[], bool]) -> None:
+        """Sampling goes on while the metadata store is unavailable."""
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._take_samples(controller, is_loading))
+            while True:
+                await asyncio.sleep(_SAMPLE_INTERVAL_SECONDS)
+                await self.save_statistics(controller)
+
+    async def save_statistics(self, controller: LoadController) -> None:
+        earlier, timeline = self._earlier, self._timeline
+        self.statistics = LoadStatistics(
+            journal_wait_histogram=earlier.journal_wait_histogram
+            + controller.journal_wait_histogram,
+            blind_interval_histogram=earlier.blind_interval_histogram
+            + controller.blind_interval_histogram,
+            journal_wait_max_seconds=max(
+                earlier.journal_wait_max_seconds, controller.journal_wait_max_seconds
+            ),
+            paused_seconds=earlier.paused_seconds + self._paused_seconds,
+            outcomes_outside_faults=earlier.outcomes_outside_faults + self._outcomes.total,
+            bounds_during_faults=earlier.bounds_during_faults + self._bounds_during_faults,
+        )
+        since_seconds = self._recorded_seconds - _MAX_REPORT_DELAY_SECONDS
+        self._recorded_seconds = timeline.get_time()
+        await asyncio.gather(
+            *(
+                timeline.update_event(event.id, block_writes=count)
+                for event in timeline.health.get_recent_events(since_seconds)
+                if (count := controller.get_fault_block_writes(event.id)) > event.block_writes
+            )
+        )
+        await self._stored.save_value(self.statistics)
+
+    async def _take_samples(
+        self, controller: LoadController, is_loading: Callable[[], bool]
+    ) -> None:
+        health = self._timeline.health
+        seconds, revision = self._timeline.get_time(), health.revision
+        outcomes, bounds = OutcomeCounts(), None
+        while True:
+            await asyncio.sleep(_SAMPLE_INTERVAL_SECONDS)
+            previous_seconds, seconds = seconds, self._timeline.get_time()
+            previous_outcomes, outcomes = outcomes, OutcomeCounts()
+            self._outcomes.add_interval(previous_seconds, seconds, outcomes - previous_outcomes)
+            for event in health.list_changes(revision):
+                self._outcomes.add_event(event)
+            revision = health.revision
+            if self._watchdog.shards:
+                previous_bounds, bounds = bounds, count_bounds(self._watchdog.shards)
+                if previous_bounds and health.get_last_fault_end(None) > previous_seconds:
+                    self._bounds_during_faults += bounds - previous_bounds
+            sample = controller.take_sample(seconds)
+            if is_loading():
+                self._append_sample(sample)
+
+    def _append_sample(self, sample: Sample) -> None:
+        lag_ms = round(self._watchdog.get_lag_seconds() * 1000, 3)
+        self.sample = structs.replace(sample, judge_lag_ms=lag_ms)
+        with contextlib.suppress(OSError), self._samples_path.open("ab", buffering=0) as stream:
+            line = json.encode(self.sample) + b"\n"
+            if (count := stream.write(line)) < len(line):  # the disk is full
+                stream.truncate(stream.tell() - count)

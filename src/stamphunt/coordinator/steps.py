@@ -1,0 +1,209 @@
+"""The I/O of each step and each activity. `phases.py` decides when they run, and for how long."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Coroutine
+from typing import Any
+
+from stamphunt.archive.saving import HistorySaver
+from stamphunt.archive.service import ArchiveError
+from stamphunt.coordinator.components import Components
+from stamphunt.coordinator.evidence import EvidenceCollector
+from stamphunt.coordinator.load import LoadDriver
+from stamphunt.coordinator.lost_hosts import select_lost_hosts
+from stamphunt.coordinator.phases import Activity, PhaseMachine, Step, StepProgress
+from stamphunt.coordinator.probes import ClosingProbes
+from stamphunt.coordinator.publisher import Publisher
+from stamphunt.model.evidence import DrainEvidence
+from stamphunt.model.process_names import ProcessKind
+from stamphunt.model.verdict import RunPhase
+from stamphunt.report.verdict_text import join_limited
+from stamphunt.transport.method import ConnectError
+from stamphunt.workload.prefill.control import run_prefill
+
+_POLL_INTERVAL_SECONDS = 0.02
+_MAX_LISTED_CAUSES = 5
+
+
+@contextlib.asynccontextmanager
+async def run_in_background(*coroutines: Coroutine[Any, Any, object]) -> AsyncIterator[None]:
+    """Run `coroutines` for the length of the block. An exception in one of them ends the block."""
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(coroutine) for coroutine in coroutines]
+        yield
+        for task in tasks:
+            task.cancel()
+
+
+class StepRunner:
+    def __init__(
+        self,
+        components: Components,
+        machine: PhaseMachine,
+        evidence: EvidenceCollector,
+        publisher: Publisher,
+        is_store_settled: bool,
+    ) -> None:
+        """`is_store_settled` says that a heal window has passed since the last write."""
+        self._is_store_settled = is_store_settled
+        self._components = components
+        self._context = components.context
+        self._machine = machine
+        self._evidence = evidence
+        self._publisher = publisher
+        self._probes = ClosingProbes(self._context, components.history)
+        self._audit_ended = asyncio.Event()
+        self._saver = HistorySaver(
+            self._context, components.history, self._context.machine_directory
+        )
+        self._load: LoadDriver  # from the step GET_PLACEMENT on
+
+    async def run_step(self, step: Step) -> DrainEvidence | None:
+        components = self._components
+        match step:
+            case Step.CONTACT_MACHINES:
+                await components.monitor.wait_for_machines()
+            case Step.CONTACT_JUDGES:
+                async with run_in_background(components.monitor.watch_startup()):
+                    await self._wait_for_judges_to_listen()
+            case Step.CREATE_FILES:
+                async with run_in_background(components.monitor.watch_startup()):
+                    await components.target.prepare()
+            case Step.PREFILL:
+                async with run_in_background(self._inject_faults("prefill")):
+                    await run_prefill(
+                        self._context,
+                        components.history,
+                        self._publisher.set_prefill_fraction,
+                        components.timeline,
+                    )
+            case Step.GET_PLACEMENT:
+                placement = await components.target.get_placement()
+                self._load = LoadDriver(components, self._machine.state, placement)
+            case Step.CONNECT_CLIENTS:
+                async with run_in_background(components.monitor.watch_startup()):
+                    await self._load.wait_for_clients()
+            case Step.LOAD:
+                async with run_in_background(self._inject_faults("load")):
+                    await self._load.apply_load()
+            case Step.END_LOAD_FAULTS | Step.END_AUDIT_FAULTS:
+                await components.injector.wait_until_idle()
+            case Step.DRAIN:
+                return await self._load.drain_hosts()
+            case Step.CLOSE_WRITERS:
+                await components.monitor.stop_clients()
+                await components.reaper.settle_writers()
+            case Step.HEAL:
+                await asyncio.sleep(0)  # the activity FINAL_AUDIT starts
+                while components.auditor.get_progress().is_waiting_for_heal_window:
+                    await asyncio.sleep(5 * _POLL_INTERVAL_SECONDS)
+            case Step.AUDIT:
+                async with run_in_background(self._inject_faults("final_audit")):
+                    await self._audit_ended.wait()
+                self._evidence.record_audit()
+            case Step.JUDGE:
+                await self._judge_last_records()
+            case Step.PROBE:
+                await self._probe_store()
+            case Step.WRITE_VERDICT:
+                await self._publisher.write_verdict()
+            case Step.ARCHIVE:
+                await self._archive_history()
+        return None
+
+    async def run_activity(self, activity: Activity) -> None:
+        components = self._components
+        match activity:
+            case Activity.WATCHDOG:
+                await components.watchdog.run()
+            case Activity.FAULTS_AND_FINDINGS:
+                async with run_in_background(components.collector.run()):
+                    await components.injector.run()
+            case Activity.LOAD_CONTROL:
+                await self._load.run()
+            case Activity.AUDIT_ROUNDS:
+                await components.auditor.run_rounds()
+            case Activity.LATE_WRITERS:
+                await components.reaper.close_late_writers()
+            case Activity.FINAL_AUDIT:
+                await components.auditor.run_final(self._is_store_settled)
+                self._audit_ended.set()
+
+    def get_progress(self, step: Step) -> StepProgress:
+        components, timeline = self._components, self._components.timeline
+        finding_count = components.collector.ledger.count
+        match step:
+            case Step.CONTACT_MACHINES:
+                return _list_causes(components.monitor.describe_unreachable())
+            case Step.PREFILL:
+                return StepProgress(marker=self._publisher.prefill_fraction)
+            case Step.LOAD:
+                return StepProgress(marker=timeline.get_time())
+            case Step.END_LOAD_FAULTS | Step.END_AUDIT_FAULTS:
+                events = timeline.get_open_events()
+                return _list_causes([f"{event.action} on {event.node}" for event in events])
+            case Step.DRAIN:
+                hosts = sorted(self._load.undrained_hosts.items())
+                return _list_causes([f"client host {host}: {cause}" for host, cause in hosts])
+            case Step.HEAL | Step.AUDIT:
+                audit = self._publisher.audit_progress
+                marker = audit.fraction, audit.blocks_read_back, finding_count
+                return _list_causes(
+                    [*filter(None, [audit.waiting_for]), *audit.pending_reasons]
+                )._replace(marker=marker)
+            case Step.JUDGE:
+                return StepProgress(marker=finding_count)
+            case Step.PROBE:
+                errors = [f"{subject}: {error}" for subject, error in self._probes.errors.items()]
+                return _list_causes(errors)._replace(marker=self._probes.completed_count)
+            case Step.ARCHIVE:
+                return StepProgress(marker=self._saver.count_bytes())
+        return StepProgress()
+
+    async def _wait_for_judges_to_listen(self) -> None:
+        """A refused connection would move a shard to another judge for the first seconds."""
+        for index in range(self._context.spec.get_node_count("checker")):
+            while True:
+                with contextlib.suppress(ConnectError):
+                    await self._context.network.get_connection(ProcessKind.JUDGE.get_name(index))
+                    break
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+    async def _inject_faults(self, phase: RunPhase) -> None:
+        state, timeline = self._machine.state, self._components.timeline
+        if self._machine.job == "run":
+            await self._components.injector.run_phase(
+                phase, lambda: state.get_seconds_between(phase, "done", timeline.get_time())
+            )
+
+    async def _judge_last_records(self) -> None:
+        components = self._components
+        generation = await components.history.wait_for_judges()
+        if self._machine.job == "run":
+            await components.collector.wait_until_caught_up(generation)
+        await components.watchdog.refresh_shards()
+        self._evidence.record_history()
+
+    async def _probe_store(self) -> None:
+        """Leave a store that cannot pass as it is, so that its damage can be inspected."""
+        if self._evidence.can_pass():
+            components = self._components
+            hosts = range(self._context.spec.get_node_count("client"))
+            lost_hosts = await select_lost_hosts(self._context, components.timeline, hosts)
+            placement = await components.target.get_placement()
+            self._evidence.record_probes(await self._probes.run(placement, lost_hosts))
+
+    async def _archive_history(self) -> None:
+        try:
+            is_complete = await self._saver.save_history()
+        except ArchiveError as error:
+            self._publisher.amend_verdict(
+                f"the history was not saved: {error}. `stamphunt finish` tries again"
+            )
+        else:
+            lost = "records were lost after they had been judged, so the saved history has gaps"
+            self._publisher.amend_verdict("" if is_complete else lost)
+
+
+def _list_causes(causes: list[str]) -> StepProgress:
+    return StepProgress(join_limited(causes, _MAX_LISTED_CAUSES, "; "))

@@ -1,0 +1,42 @@
+"""Facts that weaken a verdict without changing it."""
+
+from collections.abc import Sequence
+
+from stamphunt.model.evidence import DrainEvidence
+from stamphunt.model.run import RunSpec
+from stamphunt.model.timeline import FaultEvent
+
+
+def describe_unconfirmed_faults(faults: Sequence[FaultEvent]) -> list[str]:
+    """Warn of planned faults that a crash of stamphunt may have kept from being applied."""
+    return [
+        f"fault {event.action} on {event.node} was scheduled, but never confirmed"
+        for event in faults
+        if event.planned and not (event.confirmed or event.error or event.end_seconds is None)
+    ]
+
+
+def describe_paused_load(paused_seconds: float, load_seconds: float) -> list[str]:
+    """Warn of a load that was shorter than its duration suggests."""
+    if not paused_seconds:
+        return []
+    return [
+        f"the load was paused for {paused_seconds:.1f} of {load_seconds:.1f} s, "
+        "because the judge lag exceeded checker.max_judge_lag"
+    ]
+
+
+def describe_weak_settings(spec: RunSpec) -> list[str]:
+    """Warn of legal settings under which `pass` says less than its reason suggests."""
+    warnings = []
+    if spec.contract.replica_count == 1:
+        warnings.append("contract.replica_count = 1, so one copy of each block is enough to pass")
+    if spec.scenario.workload.read_fraction == 1 and not spec.layout.prefill_blocks:
+        warnings.append("workload.read_fraction = 1 without a prefill, so no block is written")
+    return warnings
+
+
+def describe_lost_hosts(drain: DrainEvidence | None) -> list[str]:
+    if drain is None or not drain.lost_hosts:
+        return []
+    return [f"client hosts {drain.lost_hosts} did not come back, and their last results are lost"]

@@ -1,0 +1,192 @@
+"""The one rule that decides the verdict of `run`, `verify` and `check`. See `docs/verdicts.md`."""
+
+from collections.abc import Iterator
+
+from stamphunt.model.evidence import (
+    FaultEvidence,
+    HistoryEvidence,
+    LoadEvidence,
+    RunEvidence,
+)
+from stamphunt.model.findings import describe_unclassified
+from stamphunt.model.run import RunSpec
+from stamphunt.model.scenario import Phase, Scenario, VerdictSettings, WorkloadSettings
+from stamphunt.model.units import format_duration
+from stamphunt.model.verdict import Outcome
+
+_PHASE_REASONS = {
+    "starting": "the nodes are starting",
+    "prefill": "the prefill is running",
+    "load": "the load is running",
+    "drain": "the last operations are finishing",
+    "heal_window": "the heal window has not passed",
+    "final_audit": "the final audit has not finished",
+}
+_MAX_LISTED_ERRORS = 20
+
+
+def decide_verdict(spec: RunSpec, evidence: RunEvidence) -> tuple[Outcome, list[str]]:
+    """Return the verdict and its reasons. A proven finding stands whatever else happened."""
+    groups = evidence.finding_groups
+    findings = [group.describe_cause() for group in groups if group.waiver is None]
+    waived = [
+        f"waived: {group.describe_cause()} ({group.waiver})"
+        for group in groups
+        if group.waiver is not None
+    ]
+    failures = [*evidence.checker_failures, *(evidence.history.gaps if evidence.history else [])]
+    pending = [*(evidence.audit.pending_reasons if evidence.audit else [])]
+    shortfalls = describe_unclassified(groups)
+    if evidence.phase == "done":
+        shortfalls += _list_shortfalls(spec.scenario, evidence)
+    else:
+        pending.insert(0, _PHASE_REASONS[evidence.phase])
+    # Any other reason also explains why later evidence was not collected.
+    reasons = [*findings, *failures, *shortfalls, *pending] or _list_absent_parts(evidence)
+    notes = [*_list_omissions(spec, evidence), *waived]
+    if not reasons:
+        return "pass", [_describe_pass(spec, evidence, bool(waived)), *notes]
+    if findings:
+        return "fail", reasons + notes
+    return "pending" if pending and not failures else "inconclusive", reasons + notes
+
+
+def count_planned_writes(workload: WorkloadSettings, load_seconds: float) -> float:
+    """Return the block writes that a load of `load_seconds` offers, or 0 if it is unthrottled."""
+    if workload.read_fraction == 1:
+        return 0.0
+    phases = [Phase(), *sorted(workload.phases, key=lambda phase: phase.at)]
+    ends = [*(phase.at for phase in phases[1:]), load_seconds]
+    return workload.block_writes_per_second * sum(
+        phase.rate_multiplier * max(0.0, min(end, load_seconds) - phase.at)
+        for phase, end in zip(phases, ends, strict=True)
+    )
+
+
+def _list_absent_parts(evidence: RunEvidence) -> list[str]:
+    parts: dict[str, object] = {
+        "that every journaled record was judged": evidence.history,
+        "that the final audit has ended": evidence.audit,
+    }
+    if evidence.command == "run":
+        parts |= {
+            "that the load was carried out": evidence.load,
+            "that every result was journaled": evidence.drain,
+            "that the faults were carried out": evidence.faults,
+            "that the store served requests after its last fault": evidence.probes,
+        }
+    return [f"there is no evidence {claim}" for claim, part in parts.items() if part is None]
+
+
+def _list_shortfalls(scenario: Scenario, evidence: RunEvidence) -> Iterator[str]:
+    """Yield the reasons why the evidence that is present proves too little."""
+    if evidence.faults:
+        yield from _list_fault_shortfalls(scenario.verdict, evidence.faults, evidence.seconds)
+    if evidence.history and evidence.load:
+        yield from _list_load_shortfalls(scenario, evidence.history, evidence.load)
+        yield from _list_order_shortfalls(scenario.verdict, evidence.history, evidence.load)
+    if evidence.drain and (names := evidence.drain.unkillable_processes):
+        yield (
+            f"{len(names):,} process(es) did not exit after SIGKILL, so their calls to the store "
+            f"may still take effect: {', '.join(names[:_MAX_LISTED_ERRORS])}"
+        )
+    if evidence.probes:
+        yield from evidence.probes.failures[:_MAX_LISTED_ERRORS]
+
+
+def _list_fault_shortfalls(
+    limits: VerdictSettings, faults: FaultEvidence, run_seconds: float
+) -> Iterator[str]:
+    yield from faults.errors[:_MAX_LISTED_ERRORS]
+    if faults.carried_out_count < limits.min_fault_fraction * faults.planned_count:
+        yield (
+            f"only {faults.carried_out_count:,} of {faults.planned_count:,} planned faults were "
+            f"carried out, which is below verdict.min_fault_fraction = {limits.min_fault_fraction}"
+        )
+    if faults.expects_effect and not faults.effective_count:
+        yield (
+            "the faults had no effect: none was confirmed at a server while its replica sets "
+            "were being written"
+        )
+    if faults.stall_seconds > limits.max_stall_fraction * run_seconds:
+        yield (
+            f"a server's machine was stalled for {faults.stall_seconds:.1f} "
+            f"of {run_seconds:.1f} s, which exceeds "
+            f"verdict.max_stall_fraction = {limits.max_stall_fraction}"
+        )
+
+
+def _list_load_shortfalls(
+    scenario: Scenario, history: HistoryEvidence, load: LoadEvidence
+) -> Iterator[str]:
+    limits, outcomes, outside = scenario.verdict, history.outcomes, load.outcomes_outside_faults
+    planned = count_planned_writes(scenario.workload, min(load.seconds, scenario.duration))
+    if scenario.workload.read_fraction < 1 and not outcomes.writes_acknowledged:
+        yield "the store acknowledged no write"
+    elif scenario.workload.read_fraction == 1 and not outcomes.reads_served:
+        yield "the store served no read"
+    elif outcomes.write_count < limits.min_load_fraction * planned:
+        yield (
+            f"only {outcomes.write_count:,} of {planned:,.0f} planned block writes were issued, "
+            f"which is below verdict.min_load_fraction = {limits.min_load_fraction}"
+        )
+    for noun, failed_count, count in (
+        ("writes", outside.writes_failed, outside.write_count),
+        ("reads", outside.reads_failed, outside.read_count),
+    ):
+        if failed_count > limits.max_error_fraction * count:
+            yield (
+                f"{failed_count:,} of {count:,} block {noun} outside faults and heal windows "
+                "failed or timed out, which exceeds "
+                f"verdict.max_error_fraction = {limits.max_error_fraction}"
+            )
+    read_limit = scenario.audit.max_abandoned_read_fraction
+    if outcomes.reads_failed > read_limit * outcomes.read_count:
+        yield (
+            f"{outcomes.reads_failed:,} block reads failed or timed out and "
+            f"{outcomes.reads_served:,} were judged, which exceeds "
+            f"audit.max_abandoned_read_fraction = {read_limit}"
+        )
+
+
+def _list_order_shortfalls(
+    limits: VerdictSettings, history: HistoryEvidence, load: LoadEvidence
+) -> Iterator[str]:
+    operation_count = history.outcomes.write_count + history.outcomes.read_count
+    if history.operations_without_outcome > limits.max_lost_outcome_fraction * operation_count:
+        yield (
+            f"the outcomes of {history.operations_without_outcome:,} of {operation_count:,} block "
+            "operations were lost with their client host, which exceeds "
+            f"verdict.max_lost_outcome_fraction = {limits.max_lost_outcome_fraction}"
+        )
+    for period, bounds in (("", history.bounds), (" during faults", load.bounds_during_faults)):
+        if bounds.narrow < limits.min_narrow_bound_fraction * (bounds.narrow + bounds.wide):
+            yield (
+                f"only {bounds.narrow:,} of {bounds.narrow + bounds.wide:,} operations{period} "
+                "have narrow time bounds, which is below "
+                f"verdict.min_narrow_bound_fraction = {limits.min_narrow_bound_fraction}"
+            )
+
+
+def _list_omissions(spec: RunSpec, evidence: RunEvidence) -> Iterator[str]:
+    """Yield what the user chose to leave out."""
+    if not spec.contract.compare_replicas:
+        yield (
+            "the replicas were not compared, because contract.compare_replicas = false: "
+            "a stale or missing copy that no client read is not detected"
+        )
+    if evidence.load and evidence.load.seconds < round(spec.scenario.duration, 3):
+        yield (
+            f"the load was ended after {format_duration(round(evidence.load.seconds, 1))} "
+            f"of the planned {format_duration(spec.scenario.duration)}"
+        )
+
+
+def _describe_pass(spec: RunSpec, evidence: RunEvidence, has_waivers: bool) -> str:
+    subjects = [] if evidence.command == "verify" else ["every read"]
+    if spec.contract.compare_replicas:
+        subjects.append("every stored byte of every replica")
+    else:
+        subjects.append("every written block, as clients read it back,")
+    exception = ", apart from the waived findings" if has_waivers else ""
+    return f"{' and '.join(subjects)} matches the history{exception}"

@@ -1,0 +1,49 @@
+"""One typed value in the metadata store."""
+
+from typing import Generic, TypeVar
+
+from stamphunt.metadata.retry import retry_until_available
+from stamphunt.metadata.store import ABSENT, MetadataStore
+from stamphunt.metadata.witness import VersionWitness
+from stamphunt.transport.codec import ENCODER, create_decoder
+
+Value = TypeVar("Value")
+
+
+class StoredValue(Generic[Value]):
+    """Methods wait out an outage of the store."""
+
+    def __init__(
+        self,
+        metadata: MetadataStore,
+        key: str,
+        value_type: type[Value],
+        witness: VersionWitness | None = None,
+    ) -> None:
+        self._metadata = metadata
+        self._key = key
+        self._value_type = value_type
+        self._witness = witness
+
+    async def load_value(self) -> Value:
+        """Return `value_type()` if nothing was saved. Raises MetadataDamagedError."""
+        entry = await retry_until_available(lambda: self._metadata.get(self._key))
+        if self._witness:
+            self._witness.check_version(entry.version if entry else ABSENT, "the metadata store")
+        if entry is None:
+            return self._value_type()
+        value: Value = create_decoder(self._value_type).decode(entry.value)
+        return value
+
+    async def save_value(self, value: Value) -> None:
+        """Save by compare-and-swap, so that a delayed request cannot bring back an older value."""
+
+        async def swap_value() -> int | None:
+            entry = await self._metadata.get(self._key)
+            version = entry.version if entry else ABSENT
+            return await self._metadata.compare_and_swap(self._key, version, ENCODER.encode(value))
+
+        while (version := await retry_until_available(swap_value)) is None:
+            pass
+        if self._witness:
+            self._witness.record_version(version)
