@@ -1,6 +1,7 @@
 """The commands and their options. `handler` names a function that is imported only when needed."""
 
 import argparse
+import itertools
 from pathlib import Path
 
 _DESCRIPTION = "Hunts data corruption and replica mismatches in a replicated file store."
@@ -26,6 +27,7 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument("--version", action=_VersionAction, nargs=0, help="print the version")
     commands = _Commands(parser)
     _add_run_commands(commands)
+    _add_release_commands(commands)
     _add_history_commands(commands)
     _add_scenario_commands(commands)
     _add_cluster_commands(commands)
@@ -63,6 +65,17 @@ def _parse_index(text: str) -> int:
     return int(text)
 
 
+def _parse_seed_ranges(text: str) -> list[tuple[int, int]]:
+    ranges = []
+    for part in text.split(","):
+        first, separator, last = part.strip().partition("-")
+        ranges.append((_parse_index(first), _parse_index(last if separator else first)))
+    has_overlap = any(left[1] >= right[0] for left, right in itertools.pairwise(sorted(ranges)))
+    if has_overlap or any(first > last for first, last in ranges):
+        raise argparse.ArgumentTypeError(f"{text!r} has a descending range, or a seed twice")
+    return ranges
+
+
 def _add_host_config(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--host-config", type=Path, metavar="FILE", help="this machine's fault hooks"
@@ -76,18 +89,20 @@ def _add_machine_options(parser: argparse.ArgumentParser) -> None:
     _add_host_config(parser)
 
 
-def _add_run_commands(commands: _Commands) -> None:
-    run = commands.add("run", "runs:start_run", "run a scenario, audit, and print the verdict")
-    run.add_argument(
-        "scenario", nargs="?", metavar="SCENARIO", help=f"{_SCENARIO_HELP} (default: quick)"
+def _add_scenario_options(parser: argparse.ArgumentParser, default_scenario: str) -> None:
+    parser.add_argument(
+        "scenario",
+        nargs="?",
+        metavar="SCENARIO",
+        help=f"{_SCENARIO_HELP} (default: {default_scenario})",
     )
-    run.add_argument(
+    parser.add_argument(
         "--output-directory",
         type=Path,
         metavar="DIR",
         help="a new or empty directory (default: a new one in ./stamphunt-runs/)",
     )
-    run.add_argument(
+    parser.add_argument(
         "--bug",
         action="append",
         default=[],
@@ -95,19 +110,24 @@ def _add_run_commands(commands: _Commands) -> None:
         help="switch on a bug of the reference store, such as lost_heal, torn_write or "
         "stale_replica; repeatable (default probability: one that the quick scenario detects)",
     )
+    parser.add_argument(
+        "--resume", action="store_true", help="continue after a stop, in --output-directory"
+    )
+    parser.add_argument("--label", default="", metavar="NAME", help="name the release under test")
+    _add_machine_options(parser)
+
+
+def _add_run_commands(commands: _Commands) -> None:
+    run = commands.add("run", "runs:start_run", "run a scenario, audit, and print the verdict")
+    _add_scenario_options(run, "quick")
     run.add_argument("--seed", type=_parse_index, metavar="N", help="replace the scenario's seed")
     run.add_argument("--duration", metavar="30s", help="replace the duration of the load")
-    run.add_argument(
-        "--resume", action="store_true", help="continue the stopped run in --output-directory"
-    )
-    run.add_argument("--label", default="", metavar="NAME", help="name the release under test")
     run.add_argument(
         "--earlier-coverage",
         type=Path,
         metavar="FILE",
         help="prefer the fault sequences that this verdict.json or campaign.json did not cover",
     )
-    _add_machine_options(run)
 
     status = commands.add("status", "status:show_status", "print the verdict so far")
     status.add_argument("location", type=Path, metavar="DIR", help=_LOCATION_HELP)
@@ -124,6 +144,49 @@ def _add_run_commands(commands: _Commands) -> None:
         "event", choices=["begin", "end"], help="begin before the fault, end after the recovery"
     )
     fault.add_argument("server", metavar="SERVER", help="the server's name or index")
+
+
+def _add_release_commands(commands: _Commands) -> None:
+    campaign = commands.add(
+        "campaign", "campaign:start_campaign", "run a scenario with many seeds, for one verdict"
+    )
+    _add_scenario_options(campaign, "randomized")
+    campaign.add_argument(
+        "--seeds",
+        type=_parse_seed_ranges,
+        metavar="1-20",
+        help="seeds and ranges, separated by commas (default: 1-20, or all that fit in --budget)",
+    )
+    campaign.add_argument("--budget", metavar="10m", help="start no run that would end later")
+    campaign.add_argument(
+        "--jobs", type=_parse_index, default=1, metavar="N", help="runs at a time (default: 1)"
+    )
+    campaign.add_argument(
+        "--stop-on-fail", action="store_true", help="start no run after the first that fails"
+    )
+    campaign.add_argument(
+        "--keep-files", action="store_true", help="do not `clean` the runs that pass"
+    )
+
+    compare = commands.add(
+        "compare", "compare:compare_results", "print two runs or campaigns side by side"
+    )
+    compare.add_argument(
+        "directories",
+        type=Path,
+        nargs=2,
+        metavar="DIR",
+        help="a run's or a campaign's output directory",
+    )
+
+    bundle = commands.add(
+        "bundle", "bundle:create_bundle", "pack a run's evidence for the store's developer"
+    )
+    bundle.add_argument("directory", type=Path, metavar="DIR", help=f"{_RUN_HELP}, or a campaign's")
+    bundle.add_argument(
+        "--output", type=Path, metavar="FILE", help="the archive (default: DIR/bundle.tar.gz)"
+    )
+    _add_host_config(bundle)
 
 
 def _add_history_commands(commands: _Commands) -> None:

@@ -14,10 +14,7 @@ from stamphunt.cli.arguments import create_parser
 from stamphunt.cli.kernel_cache import provide_kernel_cache
 from stamphunt.cli.output import configure_streams, print_message
 from stamphunt.model.errors import ConfigurationError, RunAbortedError
-
-EXIT_USAGE_ERROR = 2
-EXIT_INTERNAL_ERROR = 4
-EXIT_INTERRUPTED = 130
+from stamphunt.model.exit_codes import EXIT_INTERNAL_ERROR, EXIT_INTERRUPTED, EXIT_USAGE_ERROR
 
 _FILE_ERRORS = {
     errno.ENOSPC: ("write", EXIT_INTERNAL_ERROR),

@@ -18,25 +18,24 @@ from stamphunt.cli.progress import show_progress
 from stamphunt.cli.scenarios import resolve_scenario
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.fault_coverage import FaultCoverage
-from stamphunt.model.output_files import FINDINGS_FILE, VERIFY_DIRECTORY
+from stamphunt.model.output_files import FINDINGS_FILE, REPORT_FILE, VERIFY_DIRECTORY
 from stamphunt.model.scenario import Scenario
 from stamphunt.model.stored_json import read_json
 from stamphunt.model.verdict import EXIT_CODES, Verdict
+from stamphunt.report.causes import describe_kinds, summarize_kinds
 from stamphunt.report.finding_index import index_findings
 from stamphunt.report.finding_text import describe_finding
-from stamphunt.report.verdict_text import describe_groups, describe_verdict
+from stamphunt.report.verdict_text import describe_verdict
 
 _RUNS_DIRECTORY = Path("stamphunt-runs")
 
 
 def start_run(arguments: Namespace) -> int:
+    directory = select_output_directory(arguments)
     with _suspend_garbage_collection():
         scenario = _get_scenario(arguments)  # imports the adapter
         from stamphunt.deployment.commands import run_scenario  # slow; input errors come first
     earlier_coverage = _read_coverage(arguments.earlier_coverage)
-    directory = arguments.output_directory or (
-        _RUNS_DIRECTORY / f"{time.strftime('%Y%m%d-%H%M%S')}-{os.getpid()}"
-    )
     print_message(f"output directory: {directory}")
     with show_progress() as on_status:
         verdict = run_scenario(
@@ -67,6 +66,14 @@ def verify_store(arguments: Namespace) -> int:
     return _print_result(verdict, directory, directory / VERIFY_DIRECTORY, arguments.json)
 
 
+def select_output_directory(arguments: Namespace) -> Path:
+    if arguments.output_directory is not None:
+        return Path(arguments.output_directory)
+    if arguments.resume:
+        raise ConfigurationError("--resume needs the --output-directory of the stopped run")
+    return _RUNS_DIRECTORY / f"{time.strftime('%Y%m%d-%H%M%S')}-{os.getpid()}"
+
+
 @contextlib.contextmanager
 def _suspend_garbage_collection() -> Iterator[None]:
     """Importing Numba creates little garbage, but would cause several full collections."""
@@ -86,8 +93,6 @@ def _get_scenario(arguments: Namespace) -> Scenario | None:
             duration=arguments.duration,
             bugs=arguments.bug,
         )
-    if arguments.output_directory is None:
-        raise ConfigurationError("--resume needs the --output-directory of the stopped run")
     overrides = (arguments.scenario, arguments.seed, arguments.duration)
     if arguments.bug or any(value is not None for value in overrides):
         print_message(
@@ -109,10 +114,11 @@ def _print_result(verdict: Verdict, directory: Path, results: Path, as_json: boo
     if as_json:
         print_json(verdict)
         return EXIT_CODES[verdict.verdict]
-    lines, next_steps = [], [f"Report:  {results / 'report.html'}"]
-    if verdict.finding_groups:
-        lines += ["", *describe_groups(verdict.finding_groups)]
-    for finding in index_findings(results / FINDINGS_FILE, verdict.finding_groups, 1).examples:
+    lines, next_steps = [], [f"Report:  {results / REPORT_FILE}"]
+    index = index_findings(results / FINDINGS_FILE, verdict.finding_groups, 1)
+    if kinds := summarize_kinds(verdict.finding_groups, index.sequence_counts):
+        lines += ["", *describe_kinds(kinds)]
+    for finding in index.examples:
         lines += ["", *describe_finding(finding)]
         if finding.expected_stamps:  # a block past the end of its file has no history
             command = ["explain", str(directory), finding.file, str(finding.block)]

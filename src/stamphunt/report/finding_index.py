@@ -1,6 +1,7 @@
 """Picks examples from `findings.jsonl` in one pass, without holding the file in memory."""
 
 import itertools
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -8,7 +9,9 @@ from typing import TypeVar
 
 from msgspec import DecodeError, Struct, json
 
+from stamphunt.model.fault_event import FaultEvent
 from stamphunt.model.findings import WRONG_REPLICA_STATES, Finding, FindingGroup
+from stamphunt.report.causes import SequenceCounts, describe_preceding_sequence
 from stamphunt.report.verdict_text import sort_groups
 
 T = TypeVar("T")
@@ -25,6 +28,7 @@ class _FindingHeader(Struct):
     kind: str
     source: str
     replicas: list[_ReplicaHeader]
+    faults: list[FaultEvent] = []
     seconds: float = 0.0
 
 
@@ -32,6 +36,7 @@ class _FindingHeader(Struct):
 class FindingIndex:
     examples: list[Finding]
     seconds: list[float]  # when each finding of the file was reported
+    sequence_counts: SequenceCounts
 
 
 def get_cause(finding: Finding | _FindingHeader) -> Cause:
@@ -62,9 +67,13 @@ def index_findings(path: Path, groups: Sequence[FindingGroup], limit: int) -> Fi
     """Take up to `limit` examples: one of each kind, then from each cause in turn."""
     offsets: dict[Cause, list[int]] = {get_group_cause(group): [] for group in sort_groups(groups)}
     seconds = []
+    sequence_counts: SequenceCounts = Counter()
     for offset, header in read_json_lines(path, _FindingHeader):
         offsets.setdefault(get_cause(header), []).append(offset)
         seconds.append(header.seconds)
+        sequence_counts[
+            header.kind, describe_preceding_sequence(header.faults, header.seconds)
+        ] += 1
     first_by_kind: dict[str, int] = {}
     for cause, cause_offsets in offsets.items():
         if cause_offsets:
@@ -73,11 +82,11 @@ def index_findings(path: Path, groups: Sequence[FindingGroup], limit: int) -> Fi
     others = (offset for offset in itertools.chain.from_iterable(rounds) if offset is not None)
     selected = set(list(dict.fromkeys([*first_by_kind.values(), *others]))[:limit])
     if not selected:
-        return FindingIndex([], seconds)
+        return FindingIndex([], seconds, sequence_counts)
     examples = []
     with path.open("rb") as stream:
         for offset in itertools.chain.from_iterable(offsets.values()):
             if offset in selected:
                 stream.seek(offset)
                 examples.append(json.decode(stream.readline(), type=Finding))
-    return FindingIndex(examples, seconds)
+    return FindingIndex(examples, seconds, sequence_counts)

@@ -4,13 +4,15 @@ import json
 import shlex
 from collections.abc import Iterable
 
-from jinja2 import Environment, PackageLoader, StrictUndefined
+from jinja2 import Environment, PackageLoader, StrictUndefined, Template
 from markupsafe import Markup
 
 from stamphunt.model.run import RunSpec
 from stamphunt.model.units import format_duration, format_size
 from stamphunt.model.verdict import Sample, Verdict
 from stamphunt.report import finding_text, finding_view, timeline_chart, verdict_text
+from stamphunt.report.causes import summarize_kinds
+from stamphunt.report.coverage_matrix import build_coverage_matrix
 from stamphunt.report.finding_index import Cause, FindingIndex, get_cause, get_group_cause
 from stamphunt.report.printable import make_printable, shorten_text
 
@@ -27,14 +29,14 @@ def render_report(
         first_of_kind.setdefault(finding.kind, number)
         first_examples.setdefault(get_cause(finding), number)
     scenario_lines = json.dumps(verdict.scenario, indent=2, ensure_ascii=False).split("\n")
-    template = _create_environment().get_template("report.html")
-    return template.render(
+    return load_template("report.html").render(
         spec=spec,
         verdict=verdict,
         groups=[
             (group, first_examples.get(get_group_cause(group)))
             for group in verdict_text.sort_groups(verdict.finding_groups)
         ],
+        kinds=summarize_kinds(verdict.finding_groups, index.sequence_counts),
         views=[finding_view.build_finding_view(spec.layout, item) for item in index.examples],
         first_of_kind=first_of_kind,
         detailed_count=len(index.seconds),
@@ -45,7 +47,7 @@ def render_report(
     )
 
 
-def _create_environment() -> Environment:
+def load_template(name: str) -> Template:
     environment = Environment(
         loader=PackageLoader("stamphunt.report"),
         autoescape=True,
@@ -64,13 +66,14 @@ def _create_environment() -> Environment:
         size=format_size,
     )
     environment.globals.update(
+        build_coverage_matrix=build_coverage_matrix,
         finding_text=finding_text,
         verdict_text=verdict_text,
         DIAGRAM_WIDTH=finding_view.DIAGRAM_WIDTH,
         PLOT_HEIGHT=timeline_chart.PLOT_HEIGHT,
         PLOT_WIDTH=timeline_chart.PLOT_WIDTH,
     )
-    return environment
+    return environment.get_template(name)
 
 
 def _finalize_value(value: object) -> object:

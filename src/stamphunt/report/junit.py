@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 from xml.etree import ElementTree
 from xml.etree.ElementTree import Element, SubElement
 
+from stamphunt.model.campaign import Campaign, CampaignRun
 from stamphunt.model.findings import Finding, FindingKind
 from stamphunt.model.verdict import Verdict
 from stamphunt.report.finding_text import describe_finding
@@ -16,24 +17,48 @@ _MAX_LINE_LENGTH = 2000
 
 def render_junit(verdict: Verdict, examples: Sequence[Finding]) -> bytes:
     """Every verdict but `pass` has a failure or an error, so that a CI server blocks on it."""
-    root = Element("testsuites", name="stamphunt")
-    suite = SubElement(root, "testsuite", name="stamphunt")
+    suite = Element("testsuite", name="stamphunt")
     properties = SubElement(suite, "properties")
     for name in ("format_version", "verdict", "run_id", "seed", "finding_count"):
         SubElement(properties, "property", name=name, value=str(getattr(verdict, name)))
-    seconds = f"{verdict.seconds:.3f}"
-    case = SubElement(suite, "testcase", classname="stamphunt", name="verdict", time=seconds)
-    if verdict.verdict == "pass":
-        SubElement(case, "system-out").text = _join_lines(describe_verdict(verdict))
-    else:
-        tag = "failure" if verdict.verdict == "fail" else "error"
-        message = ": ".join([verdict.verdict, *summarize_reasons(verdict)[:1]])
-        _add_result(case, tag, message, describe_verdict(verdict))
+    _add_verdict(suite, "verdict", verdict, summarize_reasons(verdict), describe_verdict(verdict))
     for kind in FindingKind:
         _add_kind(suite, verdict, kind, [item for item in examples if item.kind == kind])
+    return _render_suite(suite, verdict.seconds)
+
+
+def render_campaign_junit(campaign: Campaign) -> bytes:
+    """One test case for the campaign's verdict, and one for each run."""
+    suite = Element("testsuite", name="stamphunt")
+    _add_verdict(suite, "verdict", campaign, campaign.reasons, campaign.reasons)
+    for run in campaign.runs:
+        _add_verdict(suite, run.directory, run, run.reasons, run.reasons)
+    return _render_suite(suite, campaign.seconds)
+
+
+def _add_verdict(
+    suite: Element,
+    name: str,
+    result: Verdict | Campaign | CampaignRun,
+    reasons: list[str],
+    lines: list[str],
+) -> None:
+    case = SubElement(
+        suite, "testcase", classname="stamphunt", name=name, time=f"{result.seconds:.3f}"
+    )
+    if result.verdict == "pass":
+        SubElement(case, "system-out").text = _join_lines(lines)
+    else:
+        tag = "failure" if result.verdict == "fail" else "error"
+        _add_result(case, tag, ": ".join([result.verdict, *reasons[:1]]), lines)
+
+
+def _render_suite(suite: Element, seconds: float) -> bytes:
+    root = Element("testsuites", name="stamphunt")
+    root.append(suite)
     tags = {"tests": "testcase", "failures": "failure", "errors": "error", "skipped": "skipped"}
     for element in (root, suite):
-        element.set("time", seconds)
+        element.set("time", f"{seconds:.3f}")
         for attribute, tag in tags.items():
             element.set(attribute, str(len(list(suite.iter(tag)))))
     ElementTree.indent(root)

@@ -1,0 +1,99 @@
+"""The figures of one run, or of all runs of a campaign, read from an output directory."""
+
+from collections import Counter
+from pathlib import Path
+from statistics import median
+
+from msgspec import Struct
+
+from stamphunt.model.campaign import Campaign
+from stamphunt.model.fault_coverage import FaultCoverage
+from stamphunt.model.findings import FindingGroup
+from stamphunt.model.heal_times import HealTimes
+from stamphunt.model.output_files import CAMPAIGN_FILE, FINDINGS_FILE, SAMPLES_FILE, VERDICT_FILE
+from stamphunt.model.stored_json import read_json
+from stamphunt.model.verdict import Outcome, Sample
+from stamphunt.report.causes import KindSummary, SequenceCounts, summarize_kinds
+from stamphunt.report.finding_index import index_findings, read_json_lines
+from stamphunt.runtime.run_directory import read_spec, read_verdict
+
+
+class ResultSummary(Struct, kw_only=True):
+    """A figure that was not measured is None."""
+
+    label: str
+    verdict: Outcome
+    run_count: int
+    block_writes_acknowledged: int
+    faults_with_effect: int
+    covered_transition_count: int
+    transition_count: int
+    findings: list[KindSummary]
+    heal_p50_seconds: float | None  # the median of the runs' medians
+    heal_max_seconds: float | None
+    # Each run gives the median over its seconds of load. These are the medians over the runs.
+    write_latency_p50_ms: float | None
+    write_latency_p99_ms: float | None
+    worst_write_latency_p99_ms: float | None  # of any second
+
+
+def read_campaign(directory: Path) -> Campaign | None:
+    """Return None if `directory` is not that of a campaign."""
+    path = directory / CAMPAIGN_FILE
+    return read_json(path, Campaign) if path.exists() else None
+
+
+def read_summary(directory: Path) -> ResultSummary:
+    if campaign := read_campaign(directory):
+        directories = [directory / run.directory for run in campaign.runs]
+        directories = [item for item in directories if (item / VERDICT_FILE).exists()]
+        label, outcome = campaign.settings.label, campaign.verdict
+    else:
+        directories = [directory]
+        label, outcome = read_spec(directory).label, read_verdict(directory).verdict
+    return _summarize_runs(label or str(directory), outcome, directories)
+
+
+def _summarize_runs(label: str, outcome: Outcome, directories: list[Path]) -> ResultSummary:
+    groups: list[FindingGroup] = []
+    sequence_counts: SequenceCounts = Counter()
+    heal_times: list[HealTimes] = []
+    coverage = FaultCoverage()
+    write_count = fault_count = 0
+    p50_latencies, p99_latencies, worst_latencies = [], [], []
+    for directory in directories:
+        verdict = read_verdict(directory)
+        groups += verdict.finding_groups
+        sequence_counts += index_findings(directory / FINDINGS_FILE, [], 0).sequence_counts
+        heal_times.append(verdict.heal_times)
+        coverage += FaultCoverage(transitions=verdict.fault_coverage.transitions)
+        write_count += verdict.counts.block_writes_acknowledged
+        fault_count += verdict.coverage.faults_with_effect
+        lines = read_json_lines(directory / SAMPLES_FILE, Sample)
+        if samples := [sample for _, sample in lines if sample.block_writes_per_second]:
+            p50_latencies.append(median(sample.write_latency_p50_ms for sample in samples))
+            p99_latencies.append(median(sample.write_latency_p99_ms for sample in samples))
+            worst_latencies.append(max(sample.write_latency_p99_ms for sample in samples))
+    return ResultSummary(
+        label=label,
+        verdict=outcome,
+        run_count=len(directories),
+        block_writes_acknowledged=write_count,
+        faults_with_effect=fault_count,
+        covered_transition_count=coverage.covered_transition_count,
+        transition_count=len(coverage.transitions),
+        findings=summarize_kinds(groups, sequence_counts),
+        heal_p50_seconds=_get_median(
+            [item.p50_seconds for item in heal_times if item.p50_seconds is not None]
+        ),
+        heal_max_seconds=max(
+            (item.max_seconds for item in heal_times if item.max_seconds is not None), default=None
+        ),
+        write_latency_p50_ms=_get_median(p50_latencies),
+        write_latency_p99_ms=_get_median(p99_latencies),
+        worst_write_latency_p99_ms=max(worst_latencies, default=None),
+    )
+
+
+def _get_median(values: list[float]) -> float | None:
+    return median(values) if values else None
