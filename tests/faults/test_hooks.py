@@ -103,7 +103,7 @@ async def test_exit_names_a_server_that_is_still_faulted(tmp_path, capsys):
 
 
 async def test_partition_of_a_cluster_machine_records_all_of_its_servers(tmp_path, monkeypatch):
-    monkeypatch.setattr("stamphunt.faults.generator.schedule.is_local_run", lambda _: False)
+    monkeypatch.setattr("stamphunt.faults.actions.partition.is_local_run", lambda _: False)
     hook = "'echo $STAMPHUNT_ROLE $STAMPHUNT_DIRECTION >> calls-$STAMPHUNT_INDEX'"
     config = write_config(tmp_path, f"[network]\npartition = {hook}\nreconnect = {hook}")
     spec = create_fault_spec(BRIEF | {"action": "partition", "direction": "inbound"})
@@ -158,9 +158,9 @@ def test_server_name_reaches_a_hook_as_data(tmp_path):
         ({}, "[hooks]\nkill = 'true'\nrestart = 'true'\ncheck = ['./absent']", "cannot be started"),
         ({}, "[hooks]\nrestrat = 'true'", "did you mean 'restart'"),
         ({}, "[hooks]\nkill = []", "hooks.kill"),
-        ({"nodes": [3]}, "", "has 3 such nodes"),
-        ({"nodes": [], "count": 4}, "", "has 3 such nodes"),
-        ({"process": "relay"}, "", "role='client'"),
+        ({"nodes": [3]}, "", "has 3 server nodes"),
+        ({"nodes": [], "count": 4}, "", "has 3 server nodes"),
+        ({"process": "relay"}, "", 'role = "client"'),
         ({"action": "wipe_disk", "role": "checker", "nodes": [], "count": 2}, "", "every copy"),
     ],
 )

@@ -150,7 +150,7 @@ async def test_restarted_agent_undoes_what_its_predecessor_left(tmp_path):
 
 
 async def test_event_stays_open_if_its_agent_is_gone(tmp_path, monkeypatch):
-    monkeypatch.setattr("stamphunt.faults.injector._SILENT_AGENT_TIMEOUT_SECONDS", 0.1)
+    monkeypatch.setattr("stamphunt.faults.follower._SILENT_AGENT_TIMEOUT_SECONDS", 0.1)
     async with start_fault_rig(create_fault_spec(BRIEF), tmp_path) as harness:
         await harness.crash_agent()
         harness.elapsed_seconds = 1

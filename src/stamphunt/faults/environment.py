@@ -6,10 +6,12 @@ import os
 import socket
 import struct
 
+from stamphunt.faults.actions.partition import can_isolate_network
 from stamphunt.faults.validation import has_real_disk
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.roles import ROLES
 from stamphunt.model.run import RunSpec
+from stamphunt.model.scenario import Scenario
 from stamphunt.targets.registry import load_adapter
 
 _CLONE_NEWNS = 0x00020000
@@ -32,7 +34,7 @@ def enter_fault_namespaces(spec: RunSpec) -> None:
         if any(has_real_disk(spec, role, has_services=True) for role in ROLES):
             _call_libc("unshare", _CLONE_NEWNS)
             _call_libc("mount", None, b"/", None, ctypes.c_ulong(_MS_REC | _MS_SLAVE), None)
-        if any(fault.action == "partition" for fault in spec.scenario.faults):
+        if _needs_private_network(spec.scenario):
             _call_libc("unshare", _CLONE_NEWNET)
             with socket.socket() as control:
                 fcntl.ioctl(control, _SIOCSIFFLAGS, struct.pack("16sh22x", b"lo", _IFF_UP))
@@ -53,6 +55,14 @@ def join_network_namespace(pid: int) -> None:
         raise ConfigurationError(
             f"cannot enter the network namespace of the run's process {pid}: {error.strerror}"
         ) from error
+
+
+def _needs_private_network(scenario: Scenario) -> bool:
+    if any(fault.action == "partition" for fault in scenario.faults):
+        return True
+    if (generator := scenario.fault_generator) is None:
+        return False
+    return can_isolate_network() if generator.actions is None else "partition" in generator.actions
 
 
 def _call_libc(name: str, *arguments: object) -> None:

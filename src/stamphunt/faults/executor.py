@@ -10,6 +10,7 @@ import logging
 import math
 import sys
 from dataclasses import dataclass, field
+from functools import cache
 
 from msgspec import DecodeError, Struct, json, structs
 
@@ -17,6 +18,8 @@ from stamphunt.faults.actions import partition
 from stamphunt.faults.actions.node import NodeFaults
 from stamphunt.faults.host_config import HostConfig
 from stamphunt.faults.protocol import (
+    GET_CAPABILITIES,
+    GET_SET_STATUS,
     POLL_SECONDS,
     RUN_FAULT,
     FaultError,
@@ -24,14 +27,15 @@ from stamphunt.faults.protocol import (
     FaultState,
     FaultStatus,
     ProcessControl,
+    ReplicaSetStatus,
 )
-from stamphunt.faults.validation import list_local_nodes
+from stamphunt.faults.validation import find_capabilities, list_local_nodes
 from stamphunt.model.errors import ConfigurationError
-from stamphunt.model.output_files import (
-    FAULTS_DIRECTORY,
-)
+from stamphunt.model.output_files import FAULTS_DIRECTORY
+from stamphunt.model.roles import ROLES
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import replace_file
+from stamphunt.targets.registry import load_adapter
 from stamphunt.transport.method import RemoteError
 from stamphunt.transport.task_set import TaskSet
 
@@ -64,15 +68,24 @@ class FaultExecutor:
         self._spec = context.spec
         self._directory = context.machine_directory / FAULTS_DIRECTORY
         self._table_prefix = partition.get_table_prefix(context.spec.endpoints[context.name])
+        self._get_target = cache(lambda: load_adapter(self._spec.scenario.target.adapter)(context))
         self._nodes = {
-            node: NodeFaults(context, *node, host_config, processes, has_services)
+            node: NodeFaults(context, *node, host_config, processes, has_services, self._get_target)
             for node in list_local_nodes(context.spec, context.index)
         }
+        self._actions = {role: self._spec.scenario.get_fault_actions(role) for role in ROLES}
         self._faults: dict[str, _Fault] = {}
         self._tasks = TaskSet()
         self._start_task: asyncio.Task[None] | None = None
         self._closing = asyncio.Event()
         context.network.register(RUN_FAULT, lambda request, _: self._handle_order(*request))
+        context.network.register(GET_SET_STATUS, lambda servers, _: self._query_set_status(servers))
+        context.network.register(
+            GET_CAPABILITIES,
+            lambda *_: asyncio.to_thread(
+                find_capabilities, context.spec, context.index, host_config, has_services
+            ),
+        )
         context.metrics.add_gauge(
             "active_faults", "Faults in effect on this machine", lambda: len(self._tasks)
         )
@@ -155,21 +168,26 @@ class FaultExecutor:
         """Accept only what `check_faults` has covered."""
         if (order.settings.role, order.index) not in self._nodes:
             raise RemoteError(f"{order.settings.role} {order.index} is not on this machine")
-        if order.settings not in self._spec.scenario.faults:
+        if order.settings.action not in self._actions[order.settings.role]:
             raise RemoteError(f"fault {order.id} is not in the scenario")
+
+    async def _query_set_status(self, servers: list[int]) -> ReplicaSetStatus:
+        target = self._get_target()
+        return ReplicaSetStatus(await target.get_primary(servers), await target.is_healed(servers))
 
     async def _run_fault(self, fault: _Fault) -> None:
         order = fault.record.order
         node = self._get_node(order)
         try:
             await self._save_record(fault.record)
-            await node.apply_fault(order, fault.record.table)
+            has_effect = await node.apply_fault(order, fault.record.table)
         except Exception as error:
             await self._set_status(fault, "applying", error)
         else:
-            fault.record.status = FaultStatus(confirmed=True)
-            await self._set_status(fault, "active")
-            await self._wait_for_end(order)
+            fault.record.status = FaultStatus(confirmed=has_effect, skipped=not has_effect)
+            if has_effect:
+                await self._set_status(fault, "active")
+                await self._wait_for_end(order)
         await self._undo_fault(fault)
 
     async def _wait_for_end(self, order: FaultOrder) -> None:

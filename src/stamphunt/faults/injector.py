@@ -1,166 +1,142 @@
-"""The coordinator's side: starts the scheduled faults, and follows each one to its end."""
+"""The coordinator's side: starts the listed and the generated faults, and accounts for them."""
 
 import asyncio
-import logging
-import math
-from collections.abc import Callable, Coroutine
-from typing import Any
+import contextlib
+from collections.abc import Awaitable, Callable, Collection, Mapping
 
-from stamphunt.faults.generator import schedule
-from stamphunt.faults.protocol import POLL_SECONDS, RUN_FAULT, FaultStatus
+from stamphunt.faults.coverage import compute_coverage
+from stamphunt.faults.follower import FaultFollower, is_bystander
+from stamphunt.faults.generator.generator import (
+    SEQUENCE_PREFIX,
+    FaultGenerator,
+    list_possible_actions,
+)
+from stamphunt.faults.generator.schedule import FaultSchedule, get_table_index, needs_placement
+from stamphunt.faults.generator.state import FaultSource
+from stamphunt.faults.replay import format_replay
+from stamphunt.faults.store_watch import StoreWatch
 from stamphunt.faults.timeline import Timeline
-from stamphunt.model.roles import Role
-from stamphunt.model.timeline import FaultEvent
+from stamphunt.model.evidence import FaultEvidence
+from stamphunt.model.fault_coverage import FaultCoverage
+from stamphunt.model.fault_event import FaultEvent
+from stamphunt.model.fault_settings import count_due_faults
+from stamphunt.model.placement import Placement
 from stamphunt.runtime.context import NodeContext
+from stamphunt.targets.control import TargetControl
+from stamphunt.targets.protocol import Target
 from stamphunt.targets.registry import load_adapter
-from stamphunt.transport.method import RpcError
-from stamphunt.transport.task_set import TaskSet
 
-logger = logging.getLogger(__name__)
-
-_CHECK_INTERVAL_SECONDS = 0.05
-_RETRY_DELAY_SECONDS = 0.2
-_SILENT_AGENT_TIMEOUT_SECONDS = 30.0
-_BYSTANDER_SUFFIX = "-bystander"
+_MAX_WAIT_SECONDS = 0.05
+_MIN_WAIT_SECONDS = 0.001  # the resolution of the event loop's timers
+# A client machine holds the outcomes of about this long that are not journaled yet.
+_UNCONFIRMED_OUTCOME_SECONDS = 5.0
 
 
 class FaultInjector:
-    def __init__(self, context: NodeContext, timeline: Timeline) -> None:
-        self._context = context
+    def __init__(
+        self,
+        context: NodeContext,
+        timeline: Timeline,
+        query_placement: Callable[[], Awaitable[Placement]] | None = None,
+    ) -> None:
         self._spec = context.spec
+        self._scenario = context.spec.scenario
         self._timeline = timeline
-        # By event ID, for open events: the run seconds until which the end is worth waiting for.
-        self._wait_deadlines: dict[str, float] = {}
-        self._followed_ids: set[str] = set()
-        self._tasks = TaskSet()
-        self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._follower = FaultFollower(context, timeline)
+        self._watch = StoreWatch(
+            context, timeline, query_placement or TargetControl(context).query_placement
+        )
 
     async def run(self) -> None:
         """Follow the faults that an earlier coordinator started, and raise any task's error."""
-        self._follow_open_events()
-        try:
-            await asyncio.shield(self._failure)
-        finally:
-            self._tasks.cancel_tasks()
+        async with asyncio.TaskGroup() as group:
+            if self._scenario.fault_generator is not None:
+                group.create_task(self._watch.load_capabilities())
+            await self._follower.run()
 
     async def run_phase(self, phase: str, get_elapsed_seconds: Callable[[], float]) -> None:
         """Run until cancelled. A fault that has been recorded runs to its end nevertheless."""
-        for occurrence in schedule.list_occurrences(self._spec, phase):
-            while (delay := occurrence.seconds - get_elapsed_seconds()) > 0:
-                await asyncio.sleep(min(delay, 1.0))
-            # After a stall, a periodic fault starts once, not once per missed period.
-            period = self._spec.scenario.faults[occurrence.fault_index].every
-            if not period or -delay < max(period, 1.0):
-                await asyncio.shield(self._start_task(self._start_occurrence(occurrence)))
-        await asyncio.Event().wait()
+        sources: list[FaultSource] = [FaultSchedule(self._spec, phase)]
+        async with asyncio.TaskGroup() as group:
+            if has_generator := phase == "load" and self._scenario.fault_generator is not None:
+                sources.append(generator := self._create_generator())
+                group.create_task(self._watch.poll_statuses(lambda: generator.watched_sets))
+            faults = (fault for fault in self._scenario.faults if fault.phase == phase)
+            if has_generator or any(map(needs_placement, faults)):
+                group.create_task(self._watch.poll_placement())
+            while True:
+                for source in sources:
+                    state = self._watch.get_state(get_elapsed_seconds())
+                    self._follower.start_faults(source.select_next_faults(state))
+                timeout = min(_MAX_WAIT_SECONDS, *(source.wait_seconds for source in sources))
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(timeout and max(timeout, _MIN_WAIT_SECONDS)):
+                        await self._follower.wait_for_change()
 
     async def wait_until_idle(self) -> None:
-        """Return when each fault has ended, or will stay open in the timeline.
+        """Return when each fault has ended, or will stay open in the timeline."""
+        await self._follower.wait_until_idle()
 
-        It stays open if it or another fault of its node lasts forever, if undoing it failed, or
-        if its agent has stopped answering.
-        """
-        self._follow_open_events()
-        while any(map(self._is_awaited, self._timeline.get_events())):
-            await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
-
-    def _is_awaited(self, event: FaultEvent) -> bool:
-        if not event.planned or event.end_seconds is not None:
-            return False
-        event_id = event.id.partition(_BYSTANDER_SUFFIX)[0]
-        if self._wait_deadlines.get(event_id, math.inf) < self._timeline.get_time():
-            return False
-        return not any(
-            (other.role, other.index) == (event.role, event.index)
-            and other.planned
-            and other.confirmed
-            and other.end_seconds is None
-            and other.action in (event.action, "pause")
-            and schedule.make_order(self._spec, other).settings.duration == "forever"
-            for other in self._timeline.get_events()
-        )
-
-    async def _start_occurrence(self, occurrence: schedule.Occurrence) -> None:
-        timeline, fault = self._timeline, self._spec.scenario.faults[occurrence.fault_index]
-        indexes = schedule.select_nodes(
-            self._spec, occurrence, timeline.get_events(), timeline.get_time()
-        )
-        nodes: dict[str, tuple[Role, int]] = {
-            occurrence.get_event_id(slot): (fault.role, index) for slot, index in enumerate(indexes)
-        }
-        victims = [event_id for event_id in nodes if timeline.get_event(event_id) is None]
-        if load_adapter(self._spec.scenario.target.adapter).services:
-            for event_id in victims:
-                for index in schedule.list_colocated_servers(self._spec, fault, nodes[event_id][1]):
-                    nodes[f"{event_id}{_BYSTANDER_SUFFIX}-{index}"] = "server", index
-        # Invariant: no order is sent before its event is durable.
-        self._followed_ids.update(victims)
-        await asyncio.gather(
-            *(
-                timeline.begin_event(
-                    action=fault.action,
-                    role=role,
-                    index=index,
-                    heal_window_seconds=fault.heal_window,
-                    event_id=event_id,
-                )
-                for event_id, (role, index) in nodes.items()
-                if timeline.get_event(event_id) is None
-            )
-        )
-        for event_id in victims:
-            self._start_task(self._follow_event(event_id))
-
-    def _follow_open_events(self) -> None:
-        for event in self._timeline.get_events():
-            event_id = event.id.partition(_BYSTANDER_SUFFIX)[0]
-            if event.planned and event.end_seconds is None and event_id not in self._followed_ids:
-                self._followed_ids.add(event_id)
-                self._start_task(self._follow_event(event_id))
-
-    async def _follow_event(self, event_id: str) -> None:
-        timeline = self._timeline
-        event_ids = [
-            event.id
-            for event in timeline.get_events()
-            if event.id.partition(_BYSTANDER_SUFFIX)[0] == event_id
+    def get_evidence(self, phase_seconds: Mapping[str, float]) -> FaultEvidence:
+        """`phase_seconds` has the real length of each phase that has faults."""
+        events = self._timeline.get_events()
+        ordered = [event for event in events if event.planned and not is_bystander(event)]
+        generated = self._list_generated_events()
+        listed_count = count_due_faults(self._scenario.faults, phase_seconds)
+        client_losses = [
+            event.begin_seconds
+            for event in events
+            if event.role == "client" and event.action in ("unreachable", "power_loss", "wipe_disk")
         ]
-        if (event := timeline.get_event(event_id)) is None:  # only its bystanders became durable
-            await asyncio.gather(*map(timeline.end_event, event_ids))
-            return
-        order = schedule.make_order(self._spec, event)
-        agent = self._spec.get_agent_name(order.settings.role, order.index)
-        status = FaultStatus()
-        while status.state not in ("ended", "stuck"):
-            try:
-                latest = await self._context.network.call(
-                    agent, RUN_FAULT, (order, status), 2 * POLL_SECONDS
-                )
-            except RpcError as error:
-                if event_id not in self._wait_deadlines:
-                    logger.warning("no status of fault %s: %s", event_id, error)
-                    deadline = timeline.get_time() + _SILENT_AGENT_TIMEOUT_SECONDS
-                    self._wait_deadlines[event_id] = deadline
-                await asyncio.sleep(_RETRY_DELAY_SECONDS)
-                continue
-            self._wait_deadlines.pop(event_id, None)
-            if (latest.confirmed, latest.error) != (status.confirmed, status.error):
-                for each_id in event_ids:
-                    await timeline.update_event(
-                        each_id, confirmed=latest.confirmed, error=latest.error
-                    )
-            status = latest
-        if status.state == "stuck":
-            # The event stays open: the heal window of a node that is not back must not start.
-            self._wait_deadlines[event_id] = -math.inf
-        else:
-            await asyncio.gather(*map(timeline.end_event, event_ids))
+        errors = [f"fault {e.action} on {e.node} failed: {e.error}" for e in events if e.error]
+        if self._scenario.fault_generator is not None and not generated:
+            errors.append("[fault_generator] started no fault")
+        return FaultEvidence(
+            planned_count=max(listed_count, len(ordered) - len(generated))
+            + sum(not event.skipped for event in generated),
+            carried_out_count=sum(event.confirmed for event in ordered),
+            effective_count=sum(_is_effective(event, client_losses) for event in events),
+            expects_effect=bool(self._scenario.get_fault_actions("server")),
+            errors=errors,
+            stall_seconds=self._timeline.health.get_stall_seconds(),
+        )
 
-    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
-        task = self._tasks.start_task(coroutine)
-        task.add_done_callback(self._finish_task)
-        return task
+    def get_coverage(self) -> FaultCoverage:
+        """Return the coverage of this run alone."""
+        adapter = load_adapter(self._scenario.target.adapter)
+        return compute_coverage(
+            self._timeline.get_events(),
+            list_possible_actions(self._watch.capabilities.values()),
+            has_primary=adapter.get_primary is not Target.get_primary,
+        )
 
-    def _finish_task(self, task: asyncio.Task[None]) -> None:
-        if not task.cancelled() and (error := task.exception()) and not self._failure.done():
-            self._failure.set_exception(error)
+    def format_replay(self) -> str:
+        """Return the content of `replay.toml`."""
+        settings = (self._timeline.get_settings(e.id) for e in self._list_generated_events())
+        return format_replay(self._scenario, list(filter(None, settings)))
+
+    def _list_generated_events(self) -> list[FaultEvent]:
+        return [
+            event
+            for event in self._timeline.get_events()
+            if event.planned and not is_bystander(event) and get_table_index(event.id) is None
+        ]
+
+    def _create_generator(self) -> FaultGenerator:
+        """After a restart, the sequences that were under way get no further steps."""
+        numbers = (
+            int(event.sequence_id.removeprefix(SEQUENCE_PREFIX))
+            for event in self._list_generated_events()
+        )
+        coverage = self._spec.earlier_coverage + self.get_coverage()
+        return FaultGenerator(self._spec, coverage, max(numbers, default=0) + 1)
+
+
+def _is_effective(event: FaultEvent, client_loss_times: Collection[float]) -> bool:
+    """A client machine that is lost with a server takes along the acknowledgements at risk."""
+    if event.role not in ("server", "metadata") or not event.confirmed or not event.block_writes:
+        return False
+    return event.action not in ("power_loss", "wipe_disk") or all(
+        abs(seconds - event.begin_seconds) > _UNCONFIRMED_OUTCOME_SECONDS
+        for seconds in client_loss_times
+    )

@@ -5,8 +5,8 @@ from typing import Annotated, Literal, Protocol
 
 from msgspec import Meta, Struct
 
+from stamphunt.model.fault_settings import Damage, FaultAction, FaultSettings
 from stamphunt.model.roles import Role
-from stamphunt.model.scenario import FaultSettings
 from stamphunt.transport.method import Method
 
 # "stuck": undoing the fault failed, so the node may still be affected.
@@ -16,24 +16,47 @@ POLL_SECONDS = 5.0
 
 
 class FaultOrder(Struct, frozen=True, kw_only=True):
-    """One entry of the scenario's `faults`, applied to one node."""
+    """One listed or generated fault, applied to one node."""
 
     id: Annotated[str, Meta(pattern=r"\A[a-z0-9-]{1,64}\Z")]
     settings: FaultSettings
     index: int  # of the node
-    process_choice: int = 0  # selects the client process, modulo their count
+    seed: int = 0  # for the agent's draws, such as which client process to kill
 
 
 class FaultStatus(Struct, frozen=True, kw_only=True):
     state: FaultState = "applying"
     confirmed: bool = False
+    skipped: bool = False
     error: str = ""
+
+
+class ServerCapabilities(Struct, frozen=True, kw_only=True):
+    """What the fault generator may do to one server."""
+
+    actions: tuple[FaultAction, ...]
+    commands: tuple[str, ...] = ()
+    damages: tuple[Damage, ...] = ()
+
+
+class ReplicaSetStatus(Struct, frozen=True):
+    """What the store says about a replica set. It times faults, and never decides a verdict."""
+
+    primary: int | None = None
+    is_healed: bool | None = None
 
 
 # Starts the order unless its ID is known. Replies once the status differs from the given one, or
 # after POLL_SECONDS.
 RUN_FAULT: Method[tuple[FaultOrder, FaultStatus], FaultStatus] = Method(
     "faults.run", tuple[FaultOrder, FaultStatus], FaultStatus
+)
+# The reply is by server index.
+GET_CAPABILITIES: Method[None, dict[int, ServerCapabilities]] = Method(
+    "faults.get_capabilities", None, dict[int, ServerCapabilities]
+)
+GET_SET_STATUS: Method[list[int], ReplicaSetStatus] = Method(
+    "faults.get_set_status", list[int], ReplicaSetStatus
 )
 
 

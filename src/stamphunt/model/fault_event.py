@@ -32,6 +32,7 @@ class FaultEvent(Struct, frozen=True, kw_only=True):
     index: int
     node: str  # display name
     begin_seconds: float
+    applied_seconds: float | None = None  # when its machine reported the attempt to apply it
     # None while the fault lasts. A stall always has an end, which advances while it lasts.
     end_seconds: float | None = None
     heal_window_seconds: float

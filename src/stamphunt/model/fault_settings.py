@@ -82,6 +82,10 @@ class FaultSettings(Section, frozen=True, kw_only=True):
         return self.after_start_of or self.after_end_of
 
     @property
+    def destroys_copies(self) -> bool:
+        return self.action in ("wipe_disk", "corrupt_disk") and self.role in ("server", "checker")
+
+    @property
     def node_count(self) -> int:
         return len(self.nodes) or self.count
 

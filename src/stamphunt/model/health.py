@@ -92,6 +92,7 @@ class ReplicaSetHealth:
         self._revisions: dict[str, int] = {}  # by event ID, ascending
         self._nodes: defaultdict[EventRole, dict[int, _NodeFaults]] = defaultdict(dict)
         self._stalls: dict[int, _Intervals] = {}  # by machine index
+        self._last_damage_ids: dict[EventRole, str] = {}
         self._audited_seconds: dict[tuple[int, ...], float] = {}
         self.revision = 0  # counts the calls of `apply_event`
 
@@ -116,6 +117,8 @@ class ReplicaSetHealth:
             return
         node = self._nodes[event.role].setdefault(event.index, _NodeFaults())
         node.apply_event(event, is_new=previous is None)
+        if previous is None and event.action in DESTRUCTIVE_ACTIONS:
+            self._last_damage_ids[event.role] = event.id
         if event.end_seconds is None:
             self._open_events[event.id] = event
         elif previous is None or previous.end_seconds is None:
@@ -147,6 +150,10 @@ class ReplicaSetHealth:
         nodes = self._select_store_nodes(servers)
         events = (self._events[event_id] for node in nodes for event_id in node.event_ids[-count:])
         return _sort_by_begin(events)[-count:]
+
+    def get_last_damage(self, role: Role) -> FaultEvent | None:
+        """Return the last fault that may have destroyed the data of a node of `role`."""
+        return self._events.get(self._last_damage_ids.get(role, ""))
 
     def get_last_fault_begin(self, servers: Indexes) -> float:
         """Return -infinity if no fault has affected `servers`."""

@@ -1,47 +1,50 @@
 import itertools
-import random
 
 from msgspec import structs
 
-from stamphunt.faults.generator import schedule
-from stamphunt.model.timeline import FaultEvent
+from stamphunt.faults.actions.partition import list_colocated_servers
+from stamphunt.faults.generator.schedule import FaultSchedule
+from stamphunt.model.fault_settings import count_due_faults
+from stamphunt.model.layout import make_address
+from tests.support.fault_simulation import FaultSimulation
 from tests.support.faults import create_fault_spec
 
 
-def create_event(action, index, begin, end, heal_window=10.0):
-    return FaultEvent(
-        id=f"{begin}",
-        action=action,
-        role="server",
-        index=index,
-        node=f"server-{index}",
-        begin_seconds=begin,
-        end_seconds=end,
-        heal_window_seconds=heal_window,
-    )
+def simulate_schedule(spec, phase="load", end_seconds=None, **options):
+    return FaultSimulation(spec, **options).run(FaultSchedule(spec, phase), end_seconds)
+
+
+def list_starts(simulation):
+    return [(round(event.begin_seconds, 2), event.id) for event in simulation.get_events()]
 
 
 def list_victims(spec):
-    return [
-        schedule.select_nodes(spec, item, [], 0) for item in schedule.list_occurrences(spec, "load")
-    ]
+    return [event.index for event in simulate_schedule(spec).get_events()]
 
 
 def test_occurrences_are_merged_in_time_order_and_end_with_the_load():
     spec = create_fault_spec(
         {"at": 5}, {"every": 12}, {"at": 1, "every": 20}, {"at": 2, "phase": "prefill"}, duration=30
     )
-    occurrences = [
-        (item.seconds, item.fault_index) for item in schedule.list_occurrences(spec, "load")
-    ]
-    assert occurrences == [(1, 2), (5, 0), (12, 1), (21, 2), (24, 1)]
-    assert list(schedule.list_occurrences(spec, "prefill")) == [(2, 3, 0)]
+    expected = [(1, "2-0-0"), (5, "0-0-0"), (12, "1-0-0"), (21, "2-1-0"), (24, "1-1-0")]
+    assert list_starts(simulate_schedule(spec, end_seconds=60)) == expected
+    assert list_starts(simulate_schedule(spec, "prefill")) == [(2, "3-0-0")]
+    assert count_due_faults(spec.scenario.faults, {"load": 30, "prefill": 1}) == 5
 
 
 def test_periodic_fault_of_a_phase_without_duration_has_no_end():
     spec = create_fault_spec({"every": 20, "phase": "final_audit"}, duration=30)
-    occurrences = itertools.islice(schedule.list_occurrences(spec, "final_audit"), 3)
-    assert [item.seconds for item in occurrences] == [20, 40, 60]
+    starts = list_starts(simulate_schedule(spec, "final_audit", 70))
+    assert [seconds for seconds, _ in starts] == [20, 40, 60]
+
+
+def test_missed_periods_are_skipped_but_count_as_planned():
+    spec = create_fault_spec({"every": 2}, duration=13)
+    simulation = FaultSimulation(spec)
+    simulation.now = 9
+    simulation.run(FaultSchedule(spec, "load"))
+    assert list_starts(simulation) == [(9, "0-3-0"), (10, "0-4-0"), (12, "0-5-0")]
+    assert count_due_faults(spec.scenario.faults, {"load": 13}) == 6
 
 
 def test_victims_follow_from_the_seed():
@@ -49,35 +52,58 @@ def test_victims_follow_from_the_seed():
     victims = list_victims(create_fault_spec(fault, seed=7))
     assert victims == list_victims(create_fault_spec(fault, seed=7))
     assert victims != list_victims(create_fault_spec(fault, seed=8))
-    assert {len(set(pair)) for pair in victims} == {2}
-    assert set(itertools.chain(*victims)) == {0, 1, 2}
+    assert all(first != second for first, second in zip(victims[::2], victims[1::2], strict=True))
+    assert set(victims) == {0, 1, 2}
 
 
-def test_wipe_is_unhealed_until_a_whole_window_without_faults():
-    wipe = create_event("wipe_disk", 2, 0, 4)
-    assert schedule.find_unhealed_wipe([wipe], 13.9) == 2
-    assert schedule.find_unhealed_wipe([wipe], 14) is None
-    assert schedule.find_unhealed_wipe([structs.replace(wipe, end_seconds=None)], 1e6) == 2
-    assert schedule.find_unhealed_wipe([wipe, create_event("kill", 0, 13, 15)], 24) == 2
-    assert schedule.find_unhealed_wipe([wipe, create_event("kill", 0, 14, 15)], 16) is None
+def test_random_wipe_moves_to_another_node_only_after_a_heal_window_without_faults():
+    wipe = {"action": "wipe_disk", "every": 3, "duration": 0.5}
+    assert set(list_victims(create_fault_spec(wipe, duration=60))) == {0, 1, 2}
+    assert len(set(list_victims(create_fault_spec(wipe | {"every": 1.4}, duration=60)))) == 1
+    spec = create_fault_spec(wipe, {"every": 0.9, "duration": 0.1}, duration=60)
+    events = simulate_schedule(spec).get_events()
+    assert len({event.index for event in events if event.action == "wipe_disk"}) == 1
 
 
-def test_random_wipes_of_different_nodes_are_a_heal_window_apart():
-    spec = create_fault_spec({"action": "wipe_disk", "every": 1}, duration=500)
-    generator, now, events = random.Random(1), 0.0, []
-    for occurrence in schedule.list_occurrences(spec, "load"):
-        now += generator.uniform(1, 20)
-        [index] = schedule.select_nodes(spec, occurrence, events, now)
-        if events and index != events[-1].index:
-            assert now >= events[-1].heal_deadline_seconds
-        events.append(create_event("wipe_disk", index, now, now + 1))
-    assert {event.index for event in events} == {0, 1, 2}
+def test_fault_can_be_timed_by_an_earlier_one_also_after_a_restart():
+    spec = create_fault_spec(
+        {"id": "first", "at": 1, "duration": 2},
+        {"id": "second", "after_start_of": "first", "at": 0.5, "duration": 5},
+        {"after_end_of": "second", "at": 0.25},
+    )
+    expected = [(1, "0-0-0"), (1.5, "1-0-0"), (9.75, "2-0-0")]
+    assert list_starts(simulate_schedule(spec, undo_seconds=3)) == expected
+    simulation = simulate_schedule(spec, end_seconds=4, undo_seconds=3)
+    assert list_starts(simulation.run(FaultSchedule(spec, "load"))) == expected
+
+
+def test_guarded_wipe_waits_for_the_audit_and_delays_later_guarded_faults():
+    wipe = {"action": "wipe_disk", "duration": 1, "guarded": True}
+    spec = create_fault_spec(
+        wipe | {"at": 1, "nodes": [0]},
+        wipe | {"at": 4, "nodes": [1]},
+        wipe | {"at": 4.2, "nodes": [2], "action": "kill"},
+    )
+    spec = structs.replace(spec, contract=structs.replace(spec.contract, min_durable_copies=2))
+    first, second, third = simulate_schedule(spec, audit_delay=5).get_events()
+    assert second.begin_seconds >= first.end_seconds + spec.contract.heal_window + 5
+    assert 0.05 < third.begin_seconds - second.begin_seconds < 0.25
+
+
+def test_corruption_without_a_file_hits_prefilled_blocks_of_its_server():
+    spec = create_fault_spec({"action": "corrupt_disk", "every": 1, "nodes": [2], "block_count": 9})
+    simulation = simulate_schedule(spec, sets=[[0, 1], [1, 2], [0, 1]])
+    faults = [fault.settings for fault in simulation.faults]
+    for fault, offset in itertools.product(faults, (0, 8)):
+        address = make_address(fault.file, fault.block + offset)
+        assert 2 in simulation.placement.placement.get_servers(address)
+    assert sum(fault.block < spec.layout.prefill_blocks for fault in faults) > 25
 
 
 def test_partition_on_a_cluster_also_hits_the_servers_of_its_machine():
     spec = create_fault_spec({"action": "partition", "at": 0})
     [fault] = spec.scenario.faults
-    assert schedule.list_colocated_servers(spec, fault, 0) == []
+    assert list_colocated_servers(spec, fault, 0) == []
     spec = structs.replace(spec, endpoints={}, machine_indexes={"server": [1, 2, 1]})
-    assert schedule.list_colocated_servers(spec, fault, 0) == [2]
-    assert schedule.list_colocated_servers(spec, fault, 1) == []
+    assert list_colocated_servers(spec, fault, 0) == [2]
+    assert list_colocated_servers(spec, fault, 1) == []

@@ -3,9 +3,15 @@
 from collections.abc import Collection
 
 from stamphunt.faults.host_config import HookName, Hooks
-from stamphunt.model.scenario import FaultSettings
+from stamphunt.model.fault_settings import FaultSettings
 
 DOWN_ACTIONS = ("kill", "wipe_disk", "power_loss")
+
+_DISK_FLAGS = {"fill_disk": "full", "slow_disk": "slow"}
+
+
+def get_sync_delay(faults: Collection[FaultSettings]) -> float:
+    return max((fault.delay for fault in faults if fault.action == "slow_disk"), default=0.0)
 
 
 class HookedServer:
@@ -17,7 +23,7 @@ class HookedServer:
 
     def __init__(self, hooks: Hooks) -> None:
         self._hooks = hooks
-        self._flags: set[str] = set()  # "down", "unpowered", "paused", "full", "unhealed"
+        self._flags: set[str] = set()  # "down", "unpowered", "paused", "full", "slow", "unhealed"
         self._directions: set[str] = set()
 
     def assume_applied(self, faults: Collection[FaultSettings]) -> None:
@@ -43,9 +49,11 @@ class HookedServer:
                 self._set_flag("paused", "pause")
             case "fill_disk" if "unpowered" not in self._flags:
                 self._set_flag("full", "fill")
+            case "slow_disk" if "unpowered" not in self._flags:
+                self._set_flag("slow", "slow_disk", delay_seconds=fault.delay)
             case "partition" if fault.direction not in self._directions:
                 self._directions.add(fault.direction)
-                self._hooks.run_hook("partition", fault.direction)
+                self._hooks.run_hook("partition", direction=fault.direction)
 
     def restore_storage(self, remaining: Collection[FaultSettings]) -> None:
         """Undo what affects the disk, unless the `remaining` faults need it."""
@@ -56,12 +64,16 @@ class HookedServer:
                 self._set_flag("full", "fill")
             else:
                 self._clear_flag("full", "unfill")
+            if delay := get_sync_delay(remaining):
+                self._set_flag("slow", "slow_disk", delay_seconds=delay)
+            else:
+                self._clear_flag("slow", "restore_disk")
 
     def restore_server(self, remaining: Collection[FaultSettings]) -> None:
         """Undo what affects the server's process, unless the `remaining` faults need it."""
         flags = _get_flags(remaining)
         for direction in sorted(self._directions - _get_directions(remaining)):
-            self._hooks.run_hook("reconnect", direction)
+            self._hooks.run_hook("reconnect", direction=direction)
             self._directions.remove(direction)
         if "down" not in flags:
             self._clear_flag("down", "restart")
@@ -72,10 +84,10 @@ class HookedServer:
         if not remaining:
             self._clear_flag("unhealed", "heal")
 
-    def _set_flag(self, flag: str, hook: HookName) -> None:
+    def _set_flag(self, flag: str, hook: HookName, **values: object) -> None:
         if flag not in self._flags:
             self._flags.add(flag)
-            self._hooks.run_hook(hook)
+            self._hooks.run_hook(hook, **values)
 
     def _clear_flag(self, flag: str, hook: HookName) -> None:
         if flag in self._flags:
@@ -85,7 +97,7 @@ class HookedServer:
 
 def _get_flags(faults: Collection[FaultSettings]) -> set[str]:
     actions = {fault.action for fault in faults}
-    flags = {"full"} if "fill_disk" in actions else set()
+    flags = {flag for action, flag in _DISK_FLAGS.items() if action in actions}
     if actions.intersection(DOWN_ACTIONS):
         return flags | {"down"}
     return flags | {"paused"} if "pause" in actions else flags

@@ -8,23 +8,25 @@ import asyncio
 import contextlib
 import os
 import shutil
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from pathlib import Path
 
 from stamphunt.faults.actions import partition
+from stamphunt.faults.actions.corruption import ReplicaCorrupter
 from stamphunt.faults.actions.filler import Filler, check_fill_target
 from stamphunt.faults.actions.hooked_server import DOWN_ACTIONS, HookedServer
 from stamphunt.faults.actions.loop_disk import LoopDisk, compute_image_size
 from stamphunt.faults.host_config import HostConfig
 from stamphunt.faults.protocol import FaultError, FaultOrder, ProcessControl
-from stamphunt.faults.validation import has_real_disk, is_external
-from stamphunt.model.output_files import (
-    get_node_directory,
-)
+from stamphunt.faults.validation import has_real_disk, is_external, needs_volatile_disk
+from stamphunt.model.output_files import get_node_directory, get_spool_directory
 from stamphunt.model.process_names import format_name
 from stamphunt.model.roles import Role
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import QUOTA_FILE
+from stamphunt.targets.protocol import Target
+
+_RESTART_TIMEOUT_SECONDS = 30.0  # for each attempt to undo a fault
 
 
 class NodeFaults:
@@ -36,17 +38,19 @@ class NodeFaults:
         host_config: HostConfig,
         processes: ProcessControl,
         has_services: bool,
+        get_target: Callable[[], Target],
     ) -> None:
         spec = self._spec = context.spec
         self._run_directory = context.machine_directory
         self._directory = get_node_directory(context.machine_directory, format_name(role, index))
         self._processes = processes
         self._is_external = is_external(role, has_services)
-        hooks = host_config.get_hooks(spec, role, index, self._is_external)
+        self._get_target = get_target
+        self._emulates_power_loss = needs_volatile_disk(spec, role, has_services)
+        self._corrupter = ReplicaCorrupter(spec.layout, self._directory)
+        hooks = self._hooks = host_config.get_hooks(spec, role, index, self._is_external)
         self._server = HookedServer(hooks)
-        self.uses_nftables = not hooks.has_hook("partition") and any(
-            fault.role == role and fault.action == "partition" for fault in spec.scenario.faults
-        )
+        self._uses_nftables = not hooks.has_hook("partition")
         self._disk: LoopDisk | None = None
         self._fill_directory: Path | None = None
         if has_real_disk(spec, role, has_services):
@@ -59,7 +63,7 @@ class NodeFaults:
         self._lock = asyncio.Lock()
 
     def prepare_disk(self) -> None:
-        """Block until the data directory is mounted and has no quota."""
+        """Block until the data directory is mounted, and has no emulated fault."""
         if self._disk:
             self._disk.mount()
         elif self._fill_directory and os.path.ismount(self._fill_directory):
@@ -76,8 +80,11 @@ class NodeFaults:
         if is_wipe_unfinished and not self._is_external:
             self._wipe_directory()  # a partly deleted directory is not a state that a disk has
 
-    async def apply_fault(self, order: FaultOrder, table: str) -> None:
-        """Raises FaultError or OSError. Call `undo_fault` afterwards in any case."""
+    async def apply_fault(self, order: FaultOrder, table: str) -> bool:
+        """Return whether there was anything to act on. Call `undo_fault` afterwards in any case.
+
+        Raises FaultError or OSError.
+        """
         action = order.settings.action
         async with self._lock:
             self._active[order.id] = order
@@ -86,6 +93,10 @@ class NodeFaults:
             elif action == "pause":
                 self._processes.pause(self._get_names(order))
             await asyncio.to_thread(self._apply_to_system, order, table)
+            if action == "corrupt_disk":
+                return await asyncio.to_thread(self._corrupt_replica, order)
+        # Without the lock, because other faults must be able to end during a long command.
+        return action != "command" or await self._run_command(order)
 
     async def undo_fault(self, order: FaultOrder, table: str) -> None:
         """Return when the node is back, as far as its other faults allow. May be repeated."""
@@ -98,8 +109,7 @@ class NodeFaults:
             paused = self._get_held_names(["pause"])
             self._processes.resume([name for name in names if name not in paused])
         elif order.settings.action in DOWN_ACTIONS:
-            down = self._get_held_names(DOWN_ACTIONS)
-            await self._processes.start([name for name in names if name not in down])
+            await self._start_processes(names)
             self._processes.pause(sorted(self._get_held_names(["pause"]).intersection(names)))
 
     async def refill_disk(self) -> None:
@@ -109,13 +119,49 @@ class NodeFaults:
                 with contextlib.suppress(FaultError, OSError):
                     await asyncio.to_thread(self._update_fill)
 
+    async def _start_processes(self, names: list[str]) -> None:
+        """Raise FaultError if they do not come up although no other fault is in their way."""
+        while True:
+            was_faulty, down = bool(self._active), self._get_held_names(DOWN_ACTIONS)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_RESTART_TIMEOUT_SECONDS):
+                    return await self._processes.start([name for name in names if name not in down])
+            if not (was_faulty or self._active):
+                raise FaultError(f"its processes did not start in {_RESTART_TIMEOUT_SECONDS:g} s")
+
+    async def _run_command(self, order: FaultOrder) -> bool:
+        name, timeout = order.settings.name, self._hooks.get_timeout()
+        if name in self._hooks.table.commands:
+            await asyncio.to_thread(self._hooks.run_named_command, name)
+            return True
+        try:
+            async with asyncio.timeout(timeout):
+                return await self._get_target().run_command(name, order.index)
+        except TimeoutError as error:
+            raise FaultError(f"command {name} did not finish within {timeout:g} s") from error
+
+    def _corrupt_replica(self, order: FaultOrder) -> bool:
+        fault, layout = order.settings, self._spec.layout
+        if fault.file is None:  # the placement has no block on this server
+            return False
+        if not self._is_external:
+            return self._corrupter.begin_damage(order)
+        self._hooks.run_hook(
+            "corrupt",
+            file=layout.get_path(fault.file),
+            offset=fault.block * layout.block_size,
+            length=fault.block_count * layout.block_size,
+            damage=fault.damage,
+        )
+        return True
+
     def _get_names(self, order: FaultOrder) -> list[str]:
         fault = order.settings
         if fault.action in ("wipe_disk", "power_loss"):  # the scanner has files open too
             return self._processes.get_all_process_names(fault.role, order.index)
         names = self._processes.get_process_names(fault.role, order.index, fault.process)
         if fault.process == "client" and names:
-            return [names[order.process_choice % len(names)]]
+            return [names[order.seed % len(names)]]
         return names
 
     def _get_held_names(self, actions: Collection[str]) -> set[str]:
@@ -126,22 +172,25 @@ class NodeFaults:
         action = order.settings.action
         if self._filler and action in ("wipe_disk", "power_loss"):
             self._filler.release()  # its open files would prevent an unmount
+        if order.settings.role == "client" and action in ("wipe_disk", "power_loss"):
+            shutil.rmtree(get_spool_directory(self._run_directory, order.index), ignore_errors=True)
         self._server.apply_fault(order.settings)
         if action == "wipe_disk" and not self._is_external:
             self._wipe_directory()
         elif action == "power_loss" and self._disk:
             self._disk.lose_power()
-        elif action == "partition" and self.uses_nftables:
+        elif action == "partition" and self._uses_nftables:
             partition.load_ruleset(partition.build_ruleset(self._spec, order, table))
         self._update_fill()
 
     def _undo_in_system(self, order: FaultOrder, table: str) -> None:
         remaining = [other.settings for other in self._active.values()]
-        if order.settings.action == "partition" and self.uses_nftables:
+        if order.settings.action == "partition" and self._uses_nftables:
             partition.delete_table(table)
         if self._disk and not os.path.ismount(self._directory):
             self._disk.mount()  # a power loss failed halfway
         self._server.restore_storage(remaining)
+        self._corrupter.finish_damage(order)
         self._update_fill()
         self._server.restore_server(remaining)
 

@@ -7,9 +7,11 @@ node made it. Agents stay reachable, so that they can report.
 
 import re
 import socket
+from functools import cache
 
 from stamphunt.faults.commands import run_command
-from stamphunt.faults.protocol import FaultOrder
+from stamphunt.faults.protocol import FaultError, FaultOrder
+from stamphunt.model.fault_settings import FaultSettings
 from stamphunt.model.roles import Role
 from stamphunt.model.run import METADATA_PROCESS, Endpoint, RunSpec
 
@@ -23,6 +25,28 @@ _LISTENERS: dict[Role, str] = {
 
 def is_local_run(spec: RunSpec) -> bool:
     return METADATA_PROCESS in spec.endpoints
+
+
+@cache
+def can_isolate_network() -> bool:
+    """Return whether this process can use nftables in a private network namespace."""
+    try:
+        run_command(["unshare", "--net", "nft", "list", "tables"])
+    except FaultError:
+        return False
+    return True
+
+
+def list_colocated_servers(spec: RunSpec, fault: FaultSettings, index: int) -> list[int]:
+    """Return the other servers that `fault` on node `index` hits, because they share a machine."""
+    if fault.action != "partition" or is_local_run(spec):
+        return []
+    machine = spec.machine_indexes[fault.role][index]
+    return [
+        server
+        for server, owner in enumerate(spec.machine_indexes["server"])
+        if owner == machine and (fault.role, index) != ("server", server)
+    ]
 
 
 def get_table_prefix(agent: Endpoint) -> str:

@@ -1,0 +1,33 @@
+"""`replay.toml`: a run's scenario with its drawn load, and its generated faults as tables."""
+
+from collections.abc import Sequence
+
+import tomli_w
+from msgspec import structs
+
+from stamphunt.model.fault_settings import FaultSettings, list_first_seconds
+from stamphunt.model.scenario import Scenario
+from stamphunt.model.scenario_file import describe_scenario
+from stamphunt.model.settings import get_changed_keys
+
+_HEADER = "# Repeats the load and the faults of a run: stamphunt run replay.toml\n\n"
+_DURATION_FACTOR = 1.25  # guarded faults can start later than they did, and must still fit
+
+
+def format_replay(scenario: Scenario, generated: Sequence[FaultSettings]) -> str:
+    """`generated` has the faults of `[fault_generator]`, in the order of their start."""
+    faults = [*scenario.faults, *generated]
+    last_seconds = max(list_first_seconds(generated), default=0.0)
+    duration = max(
+        scenario.duration, round(last_seconds * _DURATION_FACTOR + 1, 1) if generated else 0
+    )
+    table = describe_scenario(
+        structs.replace(scenario, duration=duration, faults=[], fault_generator=None)
+    )
+    del table["faults"]
+    # One document per table: tomli_w would write short tables inline.
+    tables = (
+        "[[faults]]\n" + tomli_w.dumps({"action": fault.action, **get_changed_keys(fault)})
+        for fault in faults
+    )
+    return _HEADER + "\n".join([tomli_w.dumps(table), *tables])

@@ -1,0 +1,126 @@
+import math
+import sys
+
+import pytest
+from hypothesis import given, strategies
+from msgspec import structs
+
+from stamphunt.model.health import ReplicaSetHealth
+from tests.support.fault_simulation import create_event
+
+MACHINE_INDEXES = {"server": [1, 2, 3, 4], "client": [5, 6]}
+
+
+def create_health(*events):
+    health = ReplicaSetHealth(3.0, MACHINE_INDEXES)
+    for event in events:
+        health.apply_event(event)
+    return health
+
+
+def create_stall(machine_index, begin, end):
+    return create_event(machine_index, begin, end, "stall", "machine", 0.0)
+
+
+def test_heal_deadline_is_the_latest_of_the_faults_of_a_set():
+    health = create_health(
+        create_event(0, 0, 1, heal_window=100),
+        create_event(0, 5, 6),
+        create_event(1, 7, 8),
+        create_event(2, 9, None),
+    )
+    assert [health.get_heal_deadline([server]) for server in range(4)] == [101, 18, math.inf, 0]
+    assert health.get_heal_deadline([1, 2], ended_only=True) == 18
+    assert health.get_healing_servers(20) == [0]
+    health.apply_event(create_event(0, 10, 11, "external", "metadata"))
+    assert health.get_heal_deadline([3]) == 21
+
+
+@pytest.mark.parametrize(
+    ("stalls", "expected"),
+    [
+        ([(1, 12, 15)], 23),
+        ([(1, 5, 12)], 22),  # only the part within the window
+        ([(1, 20, 30)], 20),  # the deadline had passed
+        ([(3, 12, 15)], 20),  # another set's machine
+        ([(1, 12, 15), (2, 13, 16)], 24),  # overlapping stalls count once
+        ([(1, 12, 15), (2, 22, 24)], 25),  # within the extension
+    ],
+)
+def test_stall_extends_an_open_deadline_by_its_own_duration(stalls, expected):
+    health = create_health(create_event(0, 0, 10), *(create_stall(*stall) for stall in stalls))
+    assert health.get_heal_deadline([0, 1]) == expected
+    assert health.get_open_events() == []
+
+
+@given(
+    strategies.lists(strategies.tuples(*(strategies.integers(1, top) for top in (4, 40, 9)))),
+    strategies.integers(0, 30),
+    strategies.integers(1, 20),
+)
+def test_deadline_has_the_duration_in_seconds_without_a_stall(stalls, start, duration):
+    health = create_health(*(create_stall(m, begin, begin + length) for m, begin, length in stalls))
+    stalled = {(m, begin + offset) for m, begin, length in stalls for offset in range(length)}
+    working = [second for second in range(start, 200) if not {(1, second), (2, second)} & stalled]
+    assert health.compute_deadline([0, 1], start, duration) == working[duration - 1] + 1
+    machines = [machine for machine, _ in stalled]
+    assert health.get_stall_seconds() == max(map(machines.count, range(5)))
+
+
+def test_late_write_window_starts_again_after_faults_of_the_servers_and_the_host():
+    health = create_health(create_event(0, 1, 5), create_event(1, 2, 9, role="client"))
+    assert health.get_late_write_deadline([1], [0], 2) == 5
+    assert health.get_late_write_deadline([0, 1], [0], 2) == 8
+    assert health.get_late_write_deadline([1], [1], 2) == 12
+    assert health.get_late_write_deadline(None, None, 20) == 23
+    health.apply_event(create_event(3, 21, None))
+    assert health.get_late_write_deadline(None, None, 20) == math.inf
+
+
+def test_copy_is_stale_until_its_own_set_is_audited():
+    health = create_health(create_event(1, 1, 2, "wipe_disk"), create_event(2, 3, 4))
+    health.mark_audited([2, 1, 0], 3)
+    assert (health.get_stale_servers([0, 1, 2]), health.get_damaged_servers([0, 1, 2])) == ([2], [])
+    health.mark_audited([0, 1, 2], 15)
+    health.apply_event(create_stall(1, 16, 30))
+    assert health.is_audited([0, 1, 2])
+    assert health.get_stale_servers([1, 2, 3]) == [1, 2]
+    assert health.get_damaged_servers([1, 2, 3]) == [1]
+
+
+def test_changes_bring_a_copy_up_to_date():
+    first, second = create_event(0, 1, None), create_event(1, 2, 3)
+    health = create_health(first, second)
+    revision = health.revision
+    health.apply_event(ended := structs.replace(first, end_seconds=9))
+    assert health.list_changes(revision) == [ended]
+    assert health.list_changes(0) == health.get_last_events(None, 5) == [ended, second]
+    assert health.get_recent_events(4) == [ended]
+
+
+def test_queries_run_as_many_lines_after_100_000_events_as_after_100():
+    def count_lines(event_count):
+        health = create_health()
+        for number in range(event_count // 2):
+            health.apply_event(create_event(number % 4, 20 * number, 20 * number + 1))
+            health.apply_event(create_stall(1, 20 * number + 2, 20 * number + 3))
+        now, lines = 10 * event_count, []
+
+        def trace_line(frame, *_):
+            lines.append(frame.f_lineno)
+            return trace_line
+
+        previous_trace = sys.gettrace()
+        sys.settrace(lambda frame, *_: trace_line if "health" in frame.f_code.co_filename else None)
+        health.apply_event(create_event(0, now, now + 1))
+        health.get_heal_deadline(None)
+        health.get_late_write_deadline(None, None, now)
+        health.get_recent_events(now - 100)
+        health.get_last_events(None, 5)
+        health.get_healing_servers(now)
+        health.get_damaged_servers([0, 1, 2])
+        health.list_changes(health.revision - 3)
+        sys.settrace(previous_trace)
+        return len(lines)
+
+    assert 0 < count_lines(100_000) == count_lines(104)
