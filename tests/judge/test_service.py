@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec import msgpack
 
-from stamphunt.archive.saved import check_saved_run, save_history
+from stamphunt.archive.saved import check_saved_run
 from stamphunt.findings.collector import FindingCollector
 from stamphunt.findings.ledger import BriefFindings
 from stamphunt.findings.violations import build_finding
@@ -20,6 +20,7 @@ from stamphunt.model.layout import make_address
 from stamphunt.model.records import RecordKind, make_control_record
 from stamphunt.runtime.disk import QUOTA_FILE
 from stamphunt.transport.method import RemoteError
+from tests.support.archives import save_history
 from tests.support.history_cluster import HistoryCluster, Recorder
 from tests.support.nodes import wait_until
 
@@ -39,10 +40,11 @@ def get_start_position(cluster, index):
 
 
 async def add_violation(cluster, recorder, address):
-    """Commit a stale read in shard 0. Return the old stamp, the new one and the end position."""
+    """Commit a stale read in shard 0. Return the old stamp, the new one and the log's end."""
     old, new = recorder.add_write(address), recorder.add_write(address)
     recorder.add_read(address, old)
-    return old, new, (await cluster.commit(recorder))[0]
+    await cluster.commit(recorder)
+    return old, new, (await cluster.history.get_status(0)).log_position
 
 
 async def assert_shard_is_complete(cluster, history, address, new, violation_count):
@@ -96,13 +98,14 @@ async def test_other_judges_continue_from_the_checkpoint(tmp_path):
 
         cluster.judges[1].send_signal(signal.SIGSTOP)
         _, _, position = await add_violation(cluster, recorder, 2)
-        await history.get_status(0, position)
+        await history.wait_for_judges()
         await assert_shard_is_complete(cluster, history, 1, new, 2)
         cluster.judges[1].send_signal(signal.SIGCONT)
 
         # Both now follow shard 0. Blobs of replaced checkpoints must not pile up.
         for _ in range(12):
-            await wait_for_checkpoint(cluster, (await history.take_generation())[0])
+            await history.wait_for_judges()
+            await wait_for_checkpoint(cluster, (await history.get_status(0)).log_position)
         assert len(await cluster.context.metadata.get_prefix(KEY_PREFIX + "judge-0-")) < 25
 
 
@@ -175,7 +178,7 @@ async def test_judge_with_a_full_disk_is_replaced(tmp_path):
         (tmp_path / "judge-0" / QUOTA_FILE).unlink()
         cluster.kill_judges(1, 2)
         await assert_shard_is_complete(cluster, cluster.history, 1, new, 1)
-        assert (await cluster.history.get_status(0)).position > position
+        assert (await cluster.history.get_status(0)).log_position >= position
 
 
 async def test_lost_records_are_reported_and_cause_no_finding(tmp_path):

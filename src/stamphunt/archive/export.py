@@ -2,7 +2,8 @@
 
 Each request is its own process, because a client may have several open on one block. Values are
 content IDs. A read of invalid bytes ends with `info` unless the run reported it, because only the
-bytes tell a legal mix of versions from a torn block.
+bytes tell a legal mix of versions from a torn block. Events are in the order in which the judge got
+them, so the reads that only the slow path has judged are left out.
 """
 
 import itertools
@@ -20,12 +21,14 @@ from stamphunt.findings.pair_set import PairSet
 from stamphunt.journal.client import HistoryLostError
 from stamphunt.judge.content_store import DamagedFileError
 from stamphunt.judge.events import EventLog
+from stamphunt.judge.ordering.stage import OrderingStage
 from stamphunt.judge.results import Violation
 from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.model.content import SEQUENCE_BITS, WRITER_LIMIT
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.layout import Layout
 from stamphunt.model.records import RECORD_DTYPE, RecordKind
+from stamphunt.model.run import RunSpec
 
 _BLOCKS_PER_BATCH = 1 << 13
 
@@ -34,7 +37,7 @@ def export_history(run_directory: Path, stream: BinaryIO) -> None:
     """A shard ends at its first lost record, and ConfigurationError is raised after the last."""
     spec, shards = open_saved_run(run_directory)
     problems: list[str] = []
-    texts = (text for saved in shards for text in _format_shard(spec.layout, saved, problems))
+    texts = (text for saved in shards for text in _format_shard(spec, saved, problems))
     # Another thread advances `texts`, while this one writes.
     for text in map_in_thread(lambda _: next(texts, None), itertools.count()):
         if text is None:
@@ -44,9 +47,11 @@ def export_history(run_directory: Path, stream: BinaryIO) -> None:
         raise ConfigurationError(f"the export is incomplete: {'; '.join(problems)}")
 
 
-def _format_shard(layout: Layout, saved: SavedShard, problems: list[str]) -> Iterator[memoryview]:
+def _format_shard(spec: RunSpec, saved: SavedShard, problems: list[str]) -> Iterator[memoryview]:
     try:
-        exporter = ShardExporter(layout, _read_invalid_reads(saved))
+        exporter = ShardExporter(
+            spec.layout, _read_invalid_reads(saved), spec.scenario.workload.host_count
+        )
     except DamagedFileError as error:
         problems.append(str(error))
         return
@@ -92,7 +97,8 @@ class _ExtentSet:
 
 
 class ShardExporter:
-    def __init__(self, layout: Layout, invalid_reads: PairSet) -> None:
+    def __init__(self, layout: Layout, invalid_reads: PairSet, host_count: int = 1) -> None:
+        self._stage = OrderingStage(host_count)
         self._invalid_reads = invalid_reads
         self._texts = kernels.create_texts(layout)
         self._numbers = np.zeros(WRITER_LIMIT, np.int64)
@@ -105,17 +111,20 @@ class ShardExporter:
 
     def format_records(self, records: RecordArray) -> Iterator[memoryview]:
         """Yield whole lines. At a gap in a writer's numbers, set `has_gap` and stop."""
-        mask = np.zeros(len(records), np.bool_)
-        count = kernels.select_first_occurrences(records, self._numbers, mask)
-        self.has_gap = count < len(records)
+        records, positions, _ = self._stage.order_records(records)
         kinds = records["kind"]
+        kinds[kinds == RecordKind.WRITE_NOT_ISSUED] = RecordKind.WRITE_REFUSED
+        gaps = np.flatnonzero(kinds == RecordKind.NUMBER_GAP)
+        mask = np.zeros(gaps[0] if len(gaps) else len(records), np.bool_)
+        count = kernels.select_first_occurrences(records[: len(mask)], self._numbers, mask)
+        self.has_gap = count < len(records)
         is_result = (kinds == RecordKind.READ_RESULT) | (kinds == RecordKind.READ_LATE)
         indexes = np.flatnonzero(is_result & (records["content"] < 0))
         is_reported = self._invalid_reads.select_present(
-            records["address"][indexes], self.position + indexes
+            records["address"][indexes], positions[indexes]
         )
         kinds[indexes[~is_reported]] = RecordKind.READ_ABANDONED
-        self.position += count
+        self.position = int(positions[count]) if self.has_gap else self._stage.position
         records = np.compress(mask[:count], records[:count])
 
         is_control = records["kind"] >= RecordKind.PREFILL_INTENT

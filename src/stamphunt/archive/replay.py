@@ -1,21 +1,28 @@
 """Judges the saved logs of a run again, several shards at a time."""
 
+import asyncio
+import dataclasses
 import os
 from concurrent.futures import ThreadPoolExecutor
+from functools import cache
 from pathlib import Path
 from threading import Event
 from typing import NamedTuple
 
+from stamphunt.archive.explain import open_log_reader
 from stamphunt.archive.saved_shard import SavedShard
 from stamphunt.journal.errors import HistoryLostError
-from stamphunt.judge.content_store import ContentStore
+from stamphunt.judge.content_store import ContentStore, DamagedFileError
 from stamphunt.judge.events import EventLog
 from stamphunt.judge.judge import Judge
+from stamphunt.judge.ordering.ordered_judge import OrderedJudge
+from stamphunt.judge.ordering.stage import OrderingStage
 from stamphunt.judge.results import JudgeCounts
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import Consistency
 
+_SLICE_SECONDS = 1.0
 _MAX_THREADS = 4  # each has a judge, with a cache of up to 200 MiB
 
 
@@ -33,9 +40,15 @@ def replay_shards(
 
     def replay_shard(saved: SavedShard) -> Replay:
         shard_directory = directory / str(saved.shard)
-        judge = Judge(spec.layout, consistency, shard_directory / "judge")
+        get_reader = cache(lambda: open_log_reader(spec.layout, saved))
+        judge = OrderedJudge(
+            Judge(spec.layout, consistency, shard_directory / "judge"),
+            OrderingStage(spec.scenario.workload.host_count),
+            lambda end_position: dataclasses.replace(get_reader(), end_position=end_position),
+            _SLICE_SECONDS,
+        )
         events = EventLog(ContentStore(shard_directory))
-        evidence_gaps = _apply_log(spec, saved, judge, events, cancellation)
+        evidence_gaps = asyncio.run(_apply_log(spec, saved, judge, events, cancellation))
         return Replay(events, evidence_gaps, _count_operations(judge.counts))
 
     with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), _MAX_THREADS)) as executor:
@@ -50,8 +63,8 @@ def _count_operations(counts: JudgeCounts) -> int:
     return writes + counts.reads_judged + counts.reads_failed + counts.reads_abandoned
 
 
-def _apply_log(
-    spec: RunSpec, saved: SavedShard, judge: Judge, events: EventLog, cancellation: Event
+async def _apply_log(
+    spec: RunSpec, saved: SavedShard, judge: OrderedJudge, events: EventLog, cancellation: Event
 ) -> list[str]:
     """Return the reasons why the shard's history is incomplete."""
     evidence_gaps: list[str] = []
@@ -60,20 +73,21 @@ def _apply_log(
             if cancellation.is_set():
                 break
             if not isinstance(item, HistoryLostError):
-                events.append(judge.apply(item))
+                async for results in judge.apply_records(item):
+                    events.append(results)
                 continue
             if not evidence_gaps:
                 evidence_gaps.append(
                     f"records of shard {saved.shard} are lost or damaged, "
-                    f"from position {judge.position}"
+                    f"from position {judge.stage.log_position}"
                 )
             judge.skip_gap(item.resume_position)
         checkpoint = saved.read_checkpoint()
-    except ConfigurationError as error:
+    except (ConfigurationError, DamagedFileError) as error:
         return [str(error)]
     identity = checkpoint.run_id, checkpoint.shard, checkpoint.position
-    if identity != (spec.layout.run_id, saved.shard, judge.position):
+    if identity != (spec.layout.run_id, saved.shard, judge.stage.log_position):
         evidence_gaps.append(f"the log in {saved.directory} is not the one that this run saved")
-    if judge.history_lost and not evidence_gaps:
+    if judge.judge.history_lost and not evidence_gaps:
         evidence_gaps.append(f"records of a writer are missing in shard {saved.shard}")
     return evidence_gaps

@@ -1,16 +1,14 @@
 """What can be done with a saved run: check, explain and export. None of it writes to the run."""
 
-import asyncio
-import os
 import re
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 from msgspec import structs
 
+from stamphunt.archive.explain import explain_saved_block
 from stamphunt.archive.export import export_history
 from stamphunt.archive.replay import replay_shards
 from stamphunt.archive.saved_shard import open_saved_run
@@ -19,19 +17,11 @@ from stamphunt.findings.notes import decode_note, partition_violations, summariz
 from stamphunt.findings.pair_set import PairSet
 from stamphunt.findings.verdict import decide_verdict
 from stamphunt.findings.violations import build_finding
-from stamphunt.journal.archive import Archive
-from stamphunt.journal.client import HistoryLostError
-from stamphunt.judge.content_store import DamagedFileError
 from stamphunt.judge.events import EventLog
-from stamphunt.judge.operation_index.index import OperationIndex
-from stamphunt.judge.operation_index.operations import OperationFinder
 from stamphunt.judge.results import Note, Violation
-from stamphunt.judge.shard_state import restore_judge
-from stamphunt.model.arrays import RecordArray
 from stamphunt.model.check_result import CheckResult
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.evidence import AuditEvidence, HistoryEvidence, RunEvidence
-from stamphunt.model.explanation import BlockExplanation
 from stamphunt.model.layout import Layout, make_address
 from stamphunt.model.output_files import EVIDENCE_FILE, VERDICT_FILE
 from stamphunt.model.run import RunSpec
@@ -60,46 +50,6 @@ def resolve_address(layout: Layout, file: str, block: int) -> int:
             f"block {block} is outside the file, which has blocks 0 to {layout.file_blocks - 1}"
         )
     return make_address(int(match[1]), block)
-
-
-def explain_saved_block(run_directory: Path, address: int) -> BlockExplanation:
-    """Answer from the saved checkpoint and a few pages of the log."""
-    spec, shards = open_saved_run(run_directory)
-    saved = shards[spec.layout.get_shard(address)]
-    checkpoint = saved.read_checkpoint()
-    archive = Archive(saved.log_directory)
-
-    async def read_records(position: int, max_records: int) -> RecordArray:
-        try:
-            if position >= archive.end_position:
-                raise HistoryLostError(checkpoint.position)
-            return archive.read(position, max_records)
-        except HistoryLostError as error:
-            if checkpoint.history_lost:  # which the explanation states
-                raise
-            raise DamagedFileError(
-                f"{saved.log_directory} lacks the records from position {position} "
-                f"to {error.resume_position}, which concern this block"
-            ) from error
-
-    async def run_lookup(function: Callable[..., Any], *arguments: object) -> Any:
-        return function(*arguments)
-
-    finder = OperationFinder(
-        index=OperationIndex(spec.layout, saved.store, checkpoint.index_files),
-        end_position=checkpoint.position,
-        read_records=read_records,
-        run_lookup=run_lookup,
-    )
-    try:
-        with tempfile.TemporaryDirectory(prefix="stamphunt-") as directory:
-            judge = restore_judge(
-                spec, checkpoint, saved.store, Path(directory), os.symlink, address
-            )
-            state = judge.get_block_states(np.array([address], np.int64))
-        return asyncio.run(finder.explain_block(spec.layout, state, judge.history_lost))
-    except (DamagedFileError, OSError) as error:
-        raise ConfigurationError(f"the saved history is damaged: {error}") from error
 
 
 def check_saved_run(run_directory: Path, consistency: Consistency | None = None) -> CheckResult:

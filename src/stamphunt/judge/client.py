@@ -11,13 +11,20 @@ import numpy as np
 
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge import protocol
-from stamphunt.judge.protocol import JudgeUnavailableError, ShardStatus
+from stamphunt.judge.ordering.clock_client import ClockClient
+from stamphunt.judge.ordering.machine_clock import NO_CLOCK
+from stamphunt.judge.protocol import JudgeUnavailableError, ShardStatus, WatermarkPendingError
 from stamphunt.judge.results import BlockStates, concatenate_states
 from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.model.explanation import BlockExplanation
 from stamphunt.model.findings import Operation
 from stamphunt.model.process_names import ProcessKind
-from stamphunt.model.records import RecordKind, make_control_record
+from stamphunt.model.records import (
+    RECORD_DTYPE,
+    REFERENCE_TIME_KINDS,
+    RecordKind,
+    make_control_record,
+)
 from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.method import (
     Method,
@@ -47,6 +54,7 @@ class HistoryClient:
     def __init__(self, context: NodeContext, journal: JournalClient) -> None:
         self._network = context.network
         self._journal = journal
+        self._clock = ClockClient(context, NO_CLOCK)
         self._layout = context.spec.layout
         self._node_count = context.spec.scenario.checker.node_count
         self._shards = range(self._layout.shard_count)
@@ -78,6 +86,8 @@ class HistoryClient:
                 return await self._call_judge(
                     ProcessKind.JUDGE.get_name(node), method, request, timeout, factor
                 )
+            except WatermarkPendingError:
+                continue
             except RpcError as error:
                 if isinstance(error, RemoteError) and not isinstance(error, JudgeUnavailableError):
                     raise
@@ -100,15 +110,24 @@ class HistoryClient:
         return status
 
     async def append_control(self, records: RecordArray) -> list[int]:
-        """Commit `records` on every shard, and return the position of the first, by shard."""
+        """Commit a generation and then `records` on every shard. Return its position by shard.
+
+        The records are ordered after everything that happened before this call.
+        """
+        position = (await self._clock.exchange_timestamps()).reference_time + 1
+        generation = make_control_record(RecordKind.GENERATION)
+        records = np.concatenate((generation, records), dtype=RECORD_DTYPE)
+        records["address"][np.isin(records["kind"], REFERENCE_TIME_KINDS)] = position
         appends = (self._journal.append(shard, records) for shard in self._shards)
-        return await asyncio.gather(*map(asyncio.shield, appends))
+        await asyncio.gather(*map(asyncio.shield, appends))
+        return [position for _ in self._shards]
 
     async def take_generation(self) -> list[int]:
-        return await self.append_control(make_control_record(RecordKind.GENERATION))
+        """Return, by shard, a position that the reference clock passed during this call."""
+        return await self.append_control(np.zeros(0, RECORD_DTYPE))
 
     async def wait_for_judges(self) -> list[int]:
-        """Take a generation, and return it once the judge of every shard has passed it."""
+        """Take a generation, and return it once all that was journaled before it is judged."""
         positions = await self.take_generation()
         await asyncio.gather(*(self.get_status(s, positions[s] + 1) for s in self._shards))
         return positions
@@ -137,8 +156,9 @@ class HistoryClient:
     async def get_operations(
         self, address: int, stamps: Sequence[int], near_position: int
     ) -> list[Operation]:
-        """Return the writes of `stamps` and the operations around the committed `near_position`.
+        """Return the writes of `stamps` and the operations around a violation at `near_position`.
 
+        If the block has no violation there, its latest operations are returned.
         Only the first 64 client stamps are looked up. The prefill is not an operation.
         """
         shard = self._layout.get_shard(address)

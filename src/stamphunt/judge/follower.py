@@ -13,6 +13,7 @@ import secrets
 import shutil
 import time
 from collections.abc import Callable, Iterator
+from functools import partial
 
 from stamphunt.journal.blobs import BlobStore
 from stamphunt.journal.client import HistoryLostError, JournalClient, LogChunk
@@ -20,9 +21,11 @@ from stamphunt.judge.block_index.files import CorruptFileError
 from stamphunt.judge.checkpoints import CheckpointLostError, CheckpointReplicator, Publication
 from stamphunt.judge.content_store import ContentStore, DamagedFileError
 from stamphunt.judge.operation_index.index import get_absorbable_files
-from stamphunt.judge.protocol import JudgeUnavailableError, ShardStatus
+from stamphunt.judge.ordering.host_watch import drop_stalled_hosts
+from stamphunt.judge.protocol import JudgeUnavailableError, ShardStatus, WatermarkPendingError
 from stamphunt.judge.scheduler import QueryScheduler
 from stamphunt.judge.shard_state import ShardState
+from stamphunt.model.arrays import RecordArray
 from stamphunt.model.histogram import get_bucket
 from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.method import RpcError
@@ -34,6 +37,7 @@ _POLL_SECONDS = 1.0
 # Without a waiting request, records collect this long: a call per commit would waste CPU.
 _BATCH_SECONDS = 0.02
 _MAX_SILENCE_SECONDS = 3.0
+_MAX_WATERMARK_WAIT_SECONDS = 2.0  # of one request; less than the timeout of any caller
 _MAX_RETRY_SECONDS = 5.0
 _MIN_CHECKPOINT_SECONDS = 0.05
 _TAKEOVER_INTERVALS = 3
@@ -67,7 +71,6 @@ class ShardFollower:
         self._lost_version: int | None = None
         self._failure = ""
         self._request_errors: asyncio.Queue[Exception] = asyncio.Queue()
-        self._has_index_files = False
         self._changed = asyncio.Event()
         self._demand = asyncio.Event()
         self._required_position = 0
@@ -105,9 +108,13 @@ class ShardFollower:
         """Refuse waiting and later requests. The caller then cancels `run`."""
         self._failure = f"shard {self._shard} is no longer followed"
 
-    async def get_state(self, min_position: int, needs_index: bool = False) -> ShardState:
-        """Wait until the judge is at `min_position`. Raises JudgeUnavailableError."""
+    async def get_state(self, min_position: int) -> ShardState:
+        """Wait until the judge is at `min_position`.
+
+        Raises JudgeUnavailableError or WatermarkPendingError.
+        """
         self.used_at = time.monotonic()
+        deadline = self.used_at + _MAX_WATERMARK_WAIT_SECONDS
         while True:
             state = self.state
             if state is None:
@@ -116,11 +123,13 @@ class ShardFollower:
             elif failure := state.judge.failure:
                 self._request_errors.put_nowait(failure)
                 raise JudgeUnavailableError(repr(failure))
-            elif state.judge.position < min_position or self.committed_position < 0:
+            elif state.ordered.position < min_position or self.committed_position < 0:
                 self.check_journal_contact()
+                if time.monotonic() > deadline and self._caught_up_at > deadline - _POLL_SECONDS:
+                    raise WatermarkPendingError(f"shard {self._shard} is before {min_position=}")
                 self._required_position = max(self._required_position, min_position)
                 self._demand.set()
-            elif self._has_index_files or not needs_index:
+            else:
                 return state
             await self._wait_for_change(_POLL_SECONDS)
 
@@ -136,15 +145,16 @@ class ShardFollower:
             raise JudgeUnavailableError(f"no reply from the journal for shard {self._shard}")
 
     def get_status(self, state: ShardState) -> ShardStatus:
-        judge = state.judge
+        ordered = state.ordered
         return ShardStatus(
-            position=judge.position,
-            committed_position=max(self.committed_position, judge.position),
+            position=ordered.position,
+            log_position=state.log_position,
             lag_seconds=self.lag_seconds,
             lag_histogram=state.lag_histogram,
-            counts=judge.counts,
-            history_lost=judge.history_lost,
-            unsettled_writers=judge.get_unsettled_writers(),
+            counts=ordered.counts,
+            history_lost=state.judge.history_lost,
+            unsettled_writers=ordered.get_unsettled_writers(),
+            ordering=ordered.stage.get_status(),
         )
 
     @contextlib.contextmanager
@@ -164,15 +174,22 @@ class ShardFollower:
         state = self.state = await self._open_state(publication)
         self._failure = ""
         self._request_errors = asyncio.Queue()
-        logger.info("following shard %d from position %d", self._shard, state.judge.position)
+        logger.info("following shard %d from position %d", self._shard, state.log_position)
         self._notify_waiters()
         async with asyncio.TaskGroup() as group:
             group.create_task(self._apply_log(state))
             group.create_task(self._publish_checkpoints(state, publication))
+            group.create_task(
+                drop_stalled_hosts(
+                    state.ordered.stage,
+                    partial(self._journal.append, self._shard),
+                    lambda: self._caught_up_at,
+                )
+            )
             raise await self._request_errors.get()
 
     async def _open_state(self, publication: Publication) -> ShardState:
-        self._has_index_files, self.committed_position = False, -1
+        self.committed_position = -1
         self._check_quota()
         self.store.directory.mkdir(parents=True, exist_ok=True)
         for path in self._directory.glob("work-*"):
@@ -186,6 +203,7 @@ class ShardFollower:
             files = [file for _, file in checkpoint.judge_files]
             files += [item.file for item in get_absorbable_files(checkpoint.index_files)]
             files += [item.file for item in checkpoint.event_files[-1:]]
+            files += [checkpoint.ordering_file] if checkpoint.ordering_file else []
             await self._replicator.fetch_files(publication, files, verify=True)
             files = [item.file for item in checkpoint.event_files]
             await self._replicator.fetch_files(publication, files, verify=False)
@@ -193,7 +211,13 @@ class ShardFollower:
         directory.mkdir()
         try:
             return await asyncio.to_thread(
-                ShardState, self._context.spec, self._shard, self.store, directory, checkpoint
+                ShardState,
+                self._context.spec,
+                self._shard,
+                self.store,
+                directory,
+                checkpoint,
+                self._read_records,
             )
         except (CorruptFileError, DamagedFileError) as error:
             raise CheckpointLostError(publication.version, error) from error
@@ -202,18 +226,18 @@ class ShardFollower:
         """The lag of a replay is not counted: another judge has usually judged those records."""
         is_replaying = True
         self._caught_up_at = time.monotonic()
-        reading = asyncio.create_task(self._read_chunk(state.judge.position, 0.0))
+        reading = asyncio.create_task(self._read_chunk(state.log_position, 0.0))
         try:
             while True:
                 try:
                     chunk = await reading
                 except HistoryLostError as error:
                     logger.error("shard %d: history is lost: %s", self._shard, error)
-                    state.judge.skip_gap(error.resume_position)
-                    reading = asyncio.create_task(self._read_chunk(state.judge.position, 0.0))
+                    state.ordered.skip_gap(error.resume_position)
+                    reading = asyncio.create_task(self._read_chunk(state.log_position, 0.0))
                     continue
                 received_at = time.monotonic()
-                assert chunk.position == state.judge.position
+                assert chunk.position == state.log_position
                 end = chunk.position + len(chunk.records)
                 is_behind = end < chunk.committed_position
                 if is_behind:
@@ -231,7 +255,8 @@ class ShardFollower:
                 if not is_behind:
                     is_replaying, self._caught_up_at = False, time.monotonic()
                     self._pending_since = None
-                    if self._required_position <= end and 0 < len(chunk.records) < _CHUNK_RECORDS:
+                    is_required = self._required_position > state.ordered.position
+                    if not is_required and 0 < len(chunk.records) < _CHUNK_RECORDS:
                         self._demand.clear()
                         with contextlib.suppress(TimeoutError):
                             await asyncio.wait_for(self._demand.wait(), _BATCH_SECONDS)
@@ -247,13 +272,15 @@ class ShardFollower:
         finally:
             self._read_started_at = None
 
+    async def _read_records(self, position: int, max_records: int) -> RecordArray:
+        return (await self._journal.read(self._shard, position, max_records)).records
+
     async def _publish_checkpoints(self, state: ShardState, known: Publication) -> None:
         """Of several followers of a shard, the one that published last goes on doing so."""
         if known.checkpoint:
             files = [item.file for item in known.checkpoint.index_files]
             await self._replicator.fetch_files(known, files, verify=False)
-        self._has_index_files = True
-        self._notify_waiters()
+        state.has_index_files.set()
         interval = self._context.spec.scenario.checker.checkpoint_interval
         kept_files = known.get_files()
         passive_count = 0

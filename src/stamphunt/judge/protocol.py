@@ -14,14 +14,31 @@ class JudgeUnavailableError(RemoteError):
     """This judge cannot answer now. The client asks another one."""
 
 
+class WatermarkPendingError(RemoteError):
+    """The judge waits for a host's watermark, as every other one would. The client asks again."""
+
+
+class OrderingStatus(Struct, kw_only=True):
+    """Counts of blocks."""
+
+    # Of intents whose host or writer stopped reporting. It falls again if the host returns.
+    operations_without_outcome: int
+    without_outcome_by_host: dict[int, int]
+    # Outcomes by whether two clock exchanges that agree give their time within 100 ms.
+    operations_with_narrow_bounds: int
+    operations_with_wide_bounds: int
+    blind_interval_histogram: Int64Array  # the widths of those bounds
+
+
 class ShardStatus(Struct, kw_only=True):
-    position: int  # every record before it has been judged
-    committed_position: int
-    lag_seconds: float
+    position: int  # every event before this reference time has been judged
+    log_position: int  # of the next record to read
+    lag_seconds: float  # without the time spent waiting for watermarks
     lag_histogram: Int64Array  # weighted by records
     counts: JudgeCounts
     history_lost: bool
     unsettled_writers: Int64Array
+    ordering: OrderingStatus
 
 
 class EventRequest(Struct):
@@ -35,7 +52,7 @@ class EventRequest(Struct):
 class EventBatch(Struct):
     events: list[Event]  # ascending; never a part of the events of one position
     next_position: int  # to request next
-    complete_position: int  # if this is past a GENERATION record, no event before that is left
+    complete_position: int  # no event before this is left
 
 
 class StoredFile(Struct, frozen=True, array_like=True):
@@ -46,7 +63,7 @@ class StoredFile(Struct, frozen=True, array_like=True):
 
 
 class RangeFile(Struct, frozen=True, array_like=True):
-    """A file about the records at positions [start, end)."""
+    """A file about the events at positions [start, end), or the records at those log positions."""
 
     file: StoredFile
     start: int
@@ -60,16 +77,18 @@ class Checkpoint(Struct, kw_only=True):
     format_version: int = FORMAT_VERSION
     run_id: int
     shard: int
-    position: int
+    position: int  # in the log
     history_lost: bool
     judge_files: list[tuple[str, StoredFile]]  # with the names that the judge gave them
     event_files: list[RangeFile]
     index_files: list[RangeFile]
     lag_histogram: list[int]
+    ordering_file: StoredFile | None = None  # None in format 1
 
     def get_files(self) -> list[StoredFile]:
         side_files = (item.file for item in (*self.event_files, *self.index_files))
-        return list(dict.fromkeys([*(file for _, file in self.judge_files), *side_files]))
+        files = [*(file for _, file in self.judge_files), *side_files, self.ordering_file]
+        return [file for file in dict.fromkeys(files) if file]
 
 
 PING: Method[None, None] = Method("judge.ping", None, None)

@@ -18,6 +18,9 @@ from stamphunt.journal.client import JournalClient
 from stamphunt.judge import protocol
 from stamphunt.judge.follower import ShardFollower
 from stamphunt.judge.judge import Judge
+from stamphunt.judge.operation_index.operations import OperationFinder
+from stamphunt.judge.ordering.machine_clock import create_machine_clock
+from stamphunt.judge.ordering.reference_clock import ReferenceClock
 from stamphunt.judge.protocol import (
     Checkpoint,
     EventBatch,
@@ -25,15 +28,16 @@ from stamphunt.judge.protocol import (
     JudgeUnavailableError,
     ShardStatus,
 )
-from stamphunt.judge.results import BlockStates, Note
+from stamphunt.judge.results import BlockStates, Note, Violation
 from stamphunt.judge.scheduler import QueryScheduler
-from stamphunt.model.arrays import Int64Array, RecordArray
+from stamphunt.model.arrays import Int64Array
 from stamphunt.model.explanation import BlockExplanation
 from stamphunt.model.findings import Operation
 from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.method import RemoteError
 
 _IDLE_SECONDS = 60.0  # after which a shard of another node is no longer followed
+_CATCH_UP_SECONDS = 20.0  # after which `explain` gets the state at an earlier position
 _MAX_READ_BYTES = 16 << 20
 _SWITCH_INTERVAL_SECONDS = 0.0005  # a request waits this long for the GIL of an index thread
 
@@ -46,6 +50,7 @@ class JudgeService:
         self._journal = JournalClient(context)
         self._blobs = BlobStore(context)
         self._scheduler = QueryScheduler()
+        self._clock = ReferenceClock(context, create_machine_clock(context, "checker"))
         self._followers: dict[int, ShardFollower] = {}
         self._tasks: dict[int, asyncio.Task[None]] = {}
         register = context.network.register
@@ -70,6 +75,11 @@ class JudgeService:
 
     async def run(self) -> None:
         sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._clock.run())
+            await self._follow_shards()
+
+    async def _follow_shards(self) -> None:
         node_count = self._context.spec.scenario.checker.node_count
         own_shards = range(self._context.index, self._layout.shard_count, node_count)
         try:
@@ -130,28 +140,29 @@ class JudgeService:
     async def _get_operations(
         self, address: int, min_position: int, stamps: list[int], near_position: int
     ) -> list[Operation]:
-        shard = self._layout.get_shard(address)
-        follower = self._get_follower(shard)
-        await follower.get_state(min_position)
-        position = min(near_position + 1, follower.committed_position)
-        state = await follower.get_state(max(position, min_position), needs_index=True)
+        follower = self._get_follower(self._layout.get_shard(address))
+        state = await follower.get_state(max(min_position, near_position))
         with follower.guard_request(state):
-            finder = state.create_finder(partial(self._read_records, shard))
-            return await finder.find_evidence(address, stamps, near_position)
+            log_position = min(near_position, state.log_position)  # they are equal in format 1
+            for event in state.events.read_batch(near_position):
+                if event.position > near_position:
+                    break
+                if isinstance(event, Violation) and event.address == address:
+                    log_position = event.log_position if event.log_position >= 0 else log_position
+            finder = OperationFinder(state.create_reader(state.log_position))
+            return await finder.find_evidence(address, stamps, log_position)
 
     async def _explain_block(self, address: int, min_position: int) -> BlockExplanation:
-        shard = self._layout.get_shard(address)
-        follower = self._get_follower(shard)
-        await follower.get_state(min_position)
-        position = max(follower.committed_position, min_position)
-        state = await follower.get_state(position, needs_index=True)
+        follower = self._get_follower(self._layout.get_shard(address))
+        state = await follower.get_state(min_position)
+        log_position = follower.committed_position
+        await follower.wait_until(lambda: state.log_position >= log_position, _CATCH_UP_SECONDS)
+        state = await follower.get_state(state.ordered.stage.position)
         with follower.guard_request(state):
             block_state = state.judge.get_block_states(np.array([address], np.int64))
-            finder = state.create_finder(partial(self._read_records, shard))
-            return await finder.explain_block(self._layout, block_state, state.judge.history_lost)
-
-    async def _read_records(self, shard: int, position: int, max_records: int) -> RecordArray:
-        return (await self._journal.read(shard, position, max_records)).records
+            return await OperationFinder(state.create_reader(state.log_position)).explain_block(
+                self._layout, block_state, state.ordered.position, state.judge.history_lost
+            )
 
     async def _get_events(self, request: EventRequest) -> EventBatch:
         follower = self._get_follower(request.shard)
@@ -170,11 +181,15 @@ class JudgeService:
         is_last = next_position >= state.events.end_position
         if request.notes_only:
             events = [event for event in events if isinstance(event, Note)]
-        return EventBatch(events, next_position, state.judge.position if is_last else next_position)
+        position = state.ordered.position
+        return EventBatch(
+            events, next_position, position if is_last else min(position, next_position)
+        )
 
     async def _export_checkpoint(self, shard: int, min_position: int) -> Checkpoint:
         follower = self._get_follower(shard)
-        state = await follower.get_state(min_position, needs_index=True)
+        state = await follower.get_state(min_position)
+        await state.has_index_files.wait()
         with follower.guard_request(state):
             return await state.write_checkpoint(is_export=True)
 

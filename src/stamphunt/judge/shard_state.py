@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import time
 from collections import deque
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -15,18 +14,16 @@ from stamphunt.judge.content_store import ContentStore
 from stamphunt.judge.events import EventLog
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.operation_index.index import OperationIndex
-from stamphunt.judge.operation_index.operations import OperationFinder
+from stamphunt.judge.operation_index.log_reader import LogReader
+from stamphunt.judge.ordering.ordered_judge import OrderedJudge
+from stamphunt.judge.ordering.stage import OrderingStage
 from stamphunt.judge.protocol import Checkpoint, JudgeUnavailableError, StoredFile
 from stamphunt.judge.scheduler import yield_to_requests
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.histogram import create_histogram
 from stamphunt.model.run import RunSpec
 
-# Requests are served between slices, so a slice bounds their latency. A violation costs as much
-# as hundreds of legal blocks, so the size follows the time that the last slice took.
-_SLICE_SECONDS = 0.001
-_MIN_SLICE_BLOCKS = 256
-_MAX_SLICE_BLOCKS = 8192
+_SLICE_SECONDS = 0.001  # requests are served between slices, so this bounds their latency
 # The judge need not wait while the index writes a run, which takes as long as judging this many.
 _MAX_UNINDEXED_RECORDS = 1 << 19
 
@@ -56,6 +53,12 @@ def restore_judge(
     return cast(GuardedJudge, judge)
 
 
+def restore_stage(spec: RunSpec, checkpoint: Checkpoint, store: ContentStore) -> OrderingStage:
+    if checkpoint.ordering_file is None:
+        return OrderingStage(spec.scenario.workload.host_count, checkpoint.position)
+    return OrderingStage.decode_checkpoint(store.read_bytes(checkpoint.ordering_file))
+
+
 class ShardState:
     """The judge and the event log are used on the event loop, and the index on its own thread."""
 
@@ -66,6 +69,7 @@ class ShardState:
         store: ContentStore,
         directory: Path,
         checkpoint: Checkpoint | None,
+        read_records: Callable[[int, int], Awaitable[RecordArray]],
     ) -> None:
         """`store` has the checkpoint's files, except possibly those of the index."""
         self._run_id = spec.layout.run_id
@@ -75,25 +79,34 @@ class ShardState:
         self._index_thread = ThreadPoolExecutor(1, f"index-{shard}")
         self._merge_thread = ThreadPoolExecutor(1, f"merge-{shard}")
         self._indexing: deque[tuple[int, asyncio.Future[None]]] = deque()  # with first positions
-        self._slice_blocks = _MAX_SLICE_BLOCKS
+        self._read_records = read_records
+        self._apply_lock = asyncio.Lock()
         self._checkpoint_lock = asyncio.Lock()
         self._judge_files = dict(checkpoint.judge_files) if checkpoint else {}
         self._exported_files: list[StoredFile] = []
+        self.has_index_files = asyncio.Event()  # lookups wait until the caller sets it
         self.events = EventLog(store, checkpoint.event_files if checkpoint else [])
         self.index = OperationIndex(
             spec.layout, store, checkpoint.index_files if checkpoint else []
         )
         if checkpoint:
             self.judge = restore_judge(spec, checkpoint, store, directory)
+            stage = restore_stage(spec, checkpoint, store)
             self.lag_histogram = np.array(checkpoint.lag_histogram, np.int64)
         else:
             self.judge = GuardedJudge(spec.layout, spec.contract.consistency, directory)
+            stage = OrderingStage(spec.scenario.workload.host_count)
             self.lag_histogram = create_histogram()
         self.judge.set_merge_executor(self._merge_thread)
+        self.ordered = OrderedJudge(self.judge, stage, self.create_reader, _SLICE_SECONDS)
+
+    @property
+    def log_position(self) -> int:
+        return self.ordered.stage.log_position
 
     async def apply_records(self, records: RecordArray) -> None:
         """The index may run ahead of the judge. It then gets some entries twice after a restart."""
-        position = self.judge.position
+        position = self.log_position
         while self._indexing and (
             self._indexing[0][1].done() or self._indexing[0][0] < position - _MAX_UNINDEXED_RECORDS
         ):
@@ -101,27 +114,26 @@ class ShardState:
             self._indexing.popleft()
         future = self._run_lookup(self.index.add_records, position, records)
         self._indexing.append((position, future))
-        totals = np.cumsum(records["count"], dtype=np.int64)
-        start = 0
-        while start < len(records):
-            if start:
-                await yield_to_requests()
-            end = int(totals.searchsorted(totals[start] + self._slice_blocks, "right"))
-            started_at = time.monotonic()
-            self._apply_slice(records[start:end])
-            is_slow = time.monotonic() - started_at > _SLICE_SECONDS
-            size = self._slice_blocks // 2 if is_slow else self._slice_blocks * 5 // 4
-            self._slice_blocks = min(max(size, _MIN_SLICE_BLOCKS), _MAX_SLICE_BLOCKS)
-            start = end
+        async with self._apply_lock:
+            try:
+                async for events in self.ordered.apply_records(records):
+                    self.events.append(events)
+                    await yield_to_requests()
+            except BaseException as error:
+                # Also after a cancellation, records were released that are not judged or kept.
+                self.judge.record_failure(OSError(f"judging was interrupted by {error!r}"))
+                raise
 
-    def create_finder(
-        self, read_records: Callable[[int, int], Awaitable[RecordArray]]
-    ) -> OperationFinder:
-        return OperationFinder(
+    def create_reader(self, end_position: int) -> LogReader:
+        async def run_lookup(function: Callable[..., Any], *arguments: object) -> Any:
+            await self.has_index_files.wait()
+            return await self._run_lookup(function, *arguments)
+
+        return LogReader(
             index=self.index,
-            end_position=self.judge.position,
-            read_records=read_records,
-            run_lookup=self._run_lookup,
+            end_position=end_position,
+            read_records=self._read_records,
+            run_lookup=run_lookup,
         )
 
     async def merge_index_runs(self) -> None:
@@ -135,21 +147,24 @@ class ShardState:
         The files of an export stay until the next export, and others until `delete_unused_files`.
         """
         async with self._checkpoint_lock:
-            paths = self.judge.write_checkpoint()
-            checkpoint = Checkpoint(
-                run_id=self._run_id,
-                shard=self._shard,
-                position=self.judge.position,
-                history_lost=self.judge.history_lost,
-                judge_files=[],
-                event_files=self.events.write_files(),
-                index_files=[],
-                lag_histogram=self.lag_histogram.tolist(),
-            )
+            async with self._apply_lock:
+                paths = self.judge.write_checkpoint()
+                ordering_data = self.ordered.stage.encode_checkpoint()
+                checkpoint = Checkpoint(
+                    run_id=self._run_id,
+                    shard=self._shard,
+                    position=self.log_position,
+                    history_lost=self.judge.history_lost,
+                    judge_files=[],
+                    event_files=self.events.write_files(),
+                    index_files=[],
+                    lag_histogram=self.lag_histogram.tolist(),
+                )
             indexing = list(self._indexing)
             checkpoint.index_files = await self._run_lookup(self.index.write_files)
             for _, future in indexing:
                 future.result()  # an index that failed to take records must not be saved
+            checkpoint.ordering_file = await asyncio.to_thread(self._store.add_bytes, ordering_data)
             for path in paths:
                 file = self._judge_files.get(path.name)
                 file = file or await asyncio.to_thread(self._store.add_link, path)
@@ -175,16 +190,9 @@ class ShardState:
     async def close(self) -> None:
         self._index_thread.submit(self.index.close)
         await asyncio.to_thread(self._index_thread.shutdown)
+        self.has_index_files.set()  # waiting lookups now fail
         await asyncio.to_thread(self._merge_thread.shutdown)
         self.judge.close()
-
-    def _apply_slice(self, records: RecordArray) -> None:
-        events = self.judge.apply(records)
-        try:
-            self.events.append(events)
-        except OSError as error:
-            self.judge.record_failure(error)  # its position is past events that were not kept
-            raise
 
     def _run_lookup(self, function: Callable[..., Any], *arguments: object) -> asyncio.Future[Any]:
         try:

@@ -60,7 +60,7 @@ class RecordKind(IntEnum):
     PREFILL_ACKNOWLEDGED = 12
     WRITER_CLOSED = 13  # open writes of writer `content` become unknown, open reads abandoned
     WRITER_FENCED = 14  # writer `content` is dead, and none of its writes can land any more
-    GENERATION = 15  # `address` is a reference time that was read before the append, or 0
+    GENERATION = 15  # no effect on any block; its time is a generation
     NOTE = 16  # the payload is passed through to the judge's event stream
 
     # 16 bytes in `address` and `content`. Payload records directly follow their owner, in the
@@ -77,6 +77,16 @@ class RecordKind(IntEnum):
     TIMES = 22
     WATERMARK = 23
     HOST_DROPPED = 24  # the order no longer waits for the watermark of host `content`
+
+    NUMBER_GAP = 25  # only from the ordering stage: outcomes of a writer are missing from the log
+
+
+# `address` of these is a reference time that was read before their append, or 0 in format 1.
+REFERENCE_TIME_KINDS = (
+    RecordKind.WRITER_CLOSED.value,
+    RecordKind.WRITER_FENCED.value,
+    RecordKind.GENERATION.value,
+)
 
 
 def encode_server(server_index: int) -> int:

@@ -5,6 +5,7 @@ from stamphunt.judge.content_store import ContentStore, DamagedFileError
 from stamphunt.judge.events import EventLog
 from stamphunt.judge.operation_index.index import OperationIndex
 from stamphunt.judge.operation_index.keys import PAGE_RECORDS
+from stamphunt.judge.operation_index.log_reader import LogReader
 from stamphunt.judge.operation_index.operations import OperationFinder
 from stamphunt.judge.results import Note
 from stamphunt.model.content import make_stamp
@@ -76,14 +77,9 @@ async def test_evidence_of_a_hot_block_reads_few_pages(tmp_path):
         reads.append(position)
         return records[position : position + max_records]
 
-    async def run_lookup(function, *arguments):
-        return function(*arguments)
-
+    index = build_index(tmp_path, records, generator)
     finder = OperationFinder(
-        index=build_index(tmp_path, records, generator),
-        end_position=len(records),
-        read_records=read_records,
-        run_lookup=run_lookup,
+        LogReader(index=index, end_position=len(records), read_records=read_records)
     )
     stamps = [int(records["operation"][position]) for position in (0, 1, 500_000)]
     operations = await finder.find_evidence(hot_address, stamps, 300_010)

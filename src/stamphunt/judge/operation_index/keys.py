@@ -31,6 +31,8 @@ BLOCK_KEY_MASK = (1 << 40) - 1
 _RECENT_ENTRIES = 1 << 13
 _WRITE_INTENT = RecordKind.WRITE_INTENT.value
 _WRITE_FENCED = RecordKind.WRITE_FENCED.value
+_WRITE_NOT_ISSUED = RecordKind.WRITE_NOT_ISSUED.value
+_WRITE_STARTED = RecordKind.WRITE_STARTED.value
 _READ_LATE = RecordKind.READ_LATE.value
 _WRITER_CLOSED = RecordKind.WRITER_CLOSED.value
 _WRITER_FENCED = RecordKind.WRITER_FENCED.value
@@ -67,7 +69,10 @@ def fill_entries(records: RecordArray, offset: int, file_blocks: int, entries: I
         record = records[index]
         kind = record["kind"]
         page = (offset + index) // PAGE_RECORDS << 1
-        if kind <= _READ_LATE:
+        is_write = kind <= _WRITE_FENCED or _WRITE_NOT_ISSUED <= kind <= _WRITE_STARTED
+        # An intent without a number is journaled ahead, and says little about its block.
+        is_planned = kind in (_WRITE_INTENT, _WRITE_NOT_ISSUED) and not record["number"]
+        if (is_write or kind <= _READ_LATE) and not is_planned:
             length, key_class = max(record["count"] - 1, 0), 0
             if length:
                 key_class = 1
@@ -77,12 +82,10 @@ def fill_entries(records: RecordArray, offset: int, file_blocks: int, entries: I
             key = compute_block_key(record["address"], file_blocks) << 4 | length
             entry = key_class << CLASS_SHIFT | key << KEY_SHIFT | page
             entry_count += _add_entry(entries, entry_count, recent, entry)
-            if kind <= _WRITE_FENCED:
-                key = compute_stamp_key(record["operation"])
-                entry = STAMP_CLASS << CLASS_SHIFT | key << KEY_SHIFT | page
-                entry_count += _add_entry(
-                    entries, entry_count, recent, entry | (kind == _WRITE_INTENT)
-                )
+        if is_write:
+            key = compute_stamp_key(record["operation"])
+            entry = STAMP_CLASS << CLASS_SHIFT | key << KEY_SHIFT | page
+            entry_count += _add_entry(entries, entry_count, recent, entry | (kind == _WRITE_INTENT))
         elif kind in (_WRITER_CLOSED, _WRITER_FENCED):
             key = record["content"] & BLOCK_KEY_MASK
             entries[entry_count] = WRITER_CLASS << CLASS_SHIFT | key << KEY_SHIFT | page

@@ -1,0 +1,133 @@
+"""The ordering stage's interface on a client host: turns timed records into journal appends."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import time
+from pathlib import Path
+
+import numpy as np
+from msgspec import DecodeError, Struct, msgpack
+
+from stamphunt.judge.ordering.clock_client import ClockClient, Exchange
+from stamphunt.judge.ordering.host_timeline import HostTimeline
+from stamphunt.judge.ordering.machine_clock import create_machine_clock
+from stamphunt.judge.ordering.rows import concatenate_rows
+from stamphunt.model.arrays import RecordArray
+from stamphunt.model.records import TIMED_RECORD_DTYPE
+from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.disk import replace_file
+
+logger = logging.getLogger(__name__)
+
+STATE_FILE = "clock"
+_MAX_EXCHANGE_INTERVAL_SECONDS = 0.4
+_MAX_SAMPLE_COUNT = 4
+_SAVED_EXCHANGES = 64  # for the records that a restarted relay finds in the spools
+
+
+class _EncoderState(Struct):
+    clock_id: int
+    spool_id: int
+    exchanges: list[Exchange]
+
+
+class BatchEncoder:
+    """Records have TIMED_RECORD_DTYPE, and all times are CLOCK_MONOTONIC_RAW nanoseconds.
+
+    The results must be appended to their shards in the order in which they were encoded.
+    """
+
+    def __init__(self, context: NodeContext, spool_directory: Path) -> None:
+        self._context = context
+        self._path = spool_directory / STATE_FILE
+        self._clock = create_machine_clock(context, "client")
+        self._client = ClockClient(context, self._clock)
+        self._exchange_lock = asyncio.Lock()
+        self._exchanged_at = -_MAX_EXCHANGE_INTERVAL_SECONDS
+        self._is_synchronized = asyncio.Event()
+        state = None
+        with contextlib.suppress(OSError, DecodeError):
+            state = msgpack.decode(self._path.read_bytes(), type=_EncoderState)
+        # The spool files of another boot are incomplete, and their times cannot be converted.
+        self.is_new_spool = state is None or state.clock_id != self._clock.id
+        if state is None or self.is_new_spool:
+            self._start_timeline(secrets.randbits(63), [])
+        else:
+            self._start_timeline(state.spool_id, state.exchanges)
+
+    def reset_spool(self) -> None:
+        """Declare that outcomes were lost. The host's earlier intents then become unknown."""
+        self._start_timeline(secrets.randbits(63), self._get_recent_exchanges())
+
+    async def run(self) -> None:
+        """Keep exchanging timestamps while `encode_records` is not being called."""
+        loop = asyncio.get_running_loop()
+        while True:
+            remaining = self._exchanged_at + _MAX_EXCHANGE_INTERVAL_SECONDS - loop.time()
+            await (asyncio.sleep(remaining + 0.01) if remaining > 0 else self._add_exchange())
+
+    async def wait_until_synchronized(self) -> None:
+        """Return once the times of later calls have a lower bound."""
+        await self._is_synchronized.wait()
+
+    def encode_intents(self, records: RecordArray) -> dict[int, RecordArray]:
+        """Return the appends by shard, for WRITE_INTENT and WRITE_NOT_ISSUED records."""
+        return self._timeline.encode_records(_require_timed_records(records), 0)
+
+    async def encode_records(
+        self, records: RecordArray, scanned_at: int | None, is_last: bool = False
+    ) -> dict[int, RecordArray]:
+        """Return the appends by shard. Waits for as long as there is no reference clock.
+
+        `scanned_at` was read before a scan of all spools, and promises that each call that had
+        started by that scan has a record by now. With `is_last`, the judges stop waiting for this
+        host until its next append.
+        """
+        await self._add_exchange()
+        clock, records = self._clock, _require_timed_records(records)
+        if clock.simulation:
+            records = records.copy()
+            for name in ("issued_at", "completed_at"):
+                records[name] = clock.simulation.convert_times(records[name])
+        appends = self._timeline.encode_records(records, time.time_ns() - clock.read_time())
+        if scanned_at is None:
+            return appends
+        watermark = self._timeline.encode_watermark(clock.convert_time(scanned_at), is_last)
+        return {
+            shard: concatenate_rows([appends[shard], watermark]) if shard in appends else watermark
+            for shard in range(self._context.spec.layout.shard_count)
+        }
+
+    async def _add_exchange(self) -> None:
+        async with self._exchange_lock:
+            exchange = await self._client.exchange_timestamps(_MAX_SAMPLE_COUNT)
+            self._timeline.add_exchange(exchange)
+            self._exchanged_at = asyncio.get_running_loop().time()
+            self._save_state()
+            self._is_synchronized.set()
+
+    def _start_timeline(self, spool_id: int, exchanges: list[Exchange]) -> None:
+        context = self._context
+        self._timeline = HostTimeline(context.spec.layout, context.index, self._clock.id, spool_id)
+        for exchange in exchanges:
+            self._timeline.add_exchange(exchange)
+        self._save_state()
+
+    def _get_recent_exchanges(self) -> list[Exchange]:
+        rows = self._timeline.exchanges[-_SAVED_EXCHANGES:][list(Exchange._fields)].tolist()
+        return [Exchange._make((*times, bool(is_exact))) for *times, is_exact in rows]
+
+    def _save_state(self) -> None:
+        """An outdated or missing file only widens the intervals that a restarted relay reports."""
+        state = _EncoderState(self._clock.id, self._timeline.spool_id, self._get_recent_exchanges())
+        try:
+            replace_file(self._path, msgpack.encode(state), durable=False)
+        except OSError as error:
+            logger.warning("cannot write %s: %s", self._path, error)
+
+
+def _require_timed_records(records: RecordArray) -> RecordArray:
+    """Return `records` in the one array type that the kernels are compiled for."""
+    return np.require(records, TIMED_RECORD_DTYPE, ["C", "A", "W"]).view(TIMED_RECORD_DTYPE)

@@ -1,0 +1,60 @@
+"""Hash tables with linear probing, in structured arrays whose `key` is 0 in an empty row."""
+
+import numpy as np
+
+from stamphunt.judge.jit import hash_word, kernel, subroutine
+from stamphunt.model.arrays import RecordArray
+
+_MIN_ROWS = 512
+
+
+@subroutine
+def find_row(table: RecordArray, key: int) -> int:
+    """Return the index of `key`, or of the empty row that it would take."""
+    index = hash_word(key) & len(table) - 1
+    while table[index]["key"] not in (key, 0):
+        index = index + 1 & len(table) - 1
+    return index
+
+
+@subroutine
+def delete_row(table: RecordArray, index: int) -> None:
+    """Later rows of the probe sequence move back, so that the table needs no tombstones."""
+    mask = len(table) - 1
+    following = index + 1 & mask
+    while table[following]["key"]:
+        displacement = following - hash_word(table[following]["key"]) & mask
+        if displacement >= following - index & mask:
+            table[index] = table[following]
+            index = following
+        following = following + 1 & mask
+    table[index]["key"] = 0
+
+
+@subroutine
+def has_capacity(table: RecordArray, row_count: int) -> bool:
+    return 2 * row_count <= len(table)
+
+
+@kernel
+def _insert_rows(rows: RecordArray, table: RecordArray) -> None:
+    for index in range(len(rows)):
+        if rows[index]["key"]:
+            table[find_row(table, rows[index]["key"])] = rows[index]
+
+
+def create_table(rows: RecordArray, row_count: int) -> RecordArray:
+    """Return a table with the non-empty `rows`, and with capacity for `row_count` in all."""
+    table = np.zeros(max(_MIN_ROWS, 2 << row_count.bit_length()), rows.dtype)
+    _insert_rows(rows, table)
+    return table
+
+
+def resize_table(table: RecordArray, row_count: int) -> RecordArray:
+    is_oversized = len(table) > max(32 * row_count, _MIN_ROWS)
+    is_suitable = has_capacity(table, row_count) and not is_oversized
+    return table if is_suitable else create_table(table, row_count)
+
+
+def get_rows(table: RecordArray) -> RecordArray:
+    return table.take(np.flatnonzero(table["key"]))

@@ -1,0 +1,234 @@
+"""Read the log into the stage's state: batches, watermarks, and records without times.
+
+The watermark moves record by record, so the events do not depend on how the log is divided.
+"""
+
+import numpy as np
+
+from stamphunt.judge.jit import concurrent_kernel, subroutine
+from stamphunt.judge.ordering import (
+    batch_format,
+    encoder_kernels,
+    entries,
+    hash_table,
+    operations,
+    stage_state,
+)
+from stamphunt.judge.ordering.batch_format import LogView
+from stamphunt.judge.ordering.stage_state import NEVER, StageArrays
+from stamphunt.model import histogram
+from stamphunt.model.arrays import RecordArray
+from stamphunt.model.content import SEQUENCE_BITS
+from stamphunt.model.records import (
+    FLAG_HAS_PAYLOAD,
+    PAYLOAD_BYTES_PER_RECORD,
+    REFERENCE_TIME_KINDS,
+    RecordKind,
+)
+
+MAX_NARROW_NANOSECONDS = 100_000_000
+_NUMBER_MASK = (1 << 32) - 1
+
+_get_bucket = subroutine(histogram.get_bucket)
+
+
+@subroutine
+def _copy_event(state: StageArrays, record: np.void, sort_key: int, log_position: int) -> None:
+    event = stage_state.add_event(state, record["kind"], record["operation"], record, sort_key)
+    encoder_kernels.copy_record(record, event)
+    event["log_position"] = log_position
+
+
+@subroutine
+def _admit_entry(state: StageArrays, entry: np.void) -> bool:
+    """Return False for a resent outcome. Count the bounds of a new one."""
+    totals, writer_id = state.totals[0], entry["operation"] >> SEQUENCE_BITS
+    writer = state.writers[hash_table.find_row(state.writers, writer_id)]
+    totals["writer_count"] += writer["key"] == 0
+    writer["key"] = writer_id
+    if not entry["clock_id"] or encoder_kernels.is_start(entry["kind"]):
+        return True
+    distance = (entry["number"] - writer["log_number"]) & _NUMBER_MASK
+    if distance == 0 or distance > _NUMBER_MASK >> 1:
+        return False
+    if distance > 1:
+        sort_key = stage_state.make_sort_key(totals["watermark"], False)
+        stage_state.add_event(state, RecordKind.NUMBER_GAP.value, 0, entry, sort_key)
+    writer["log_number"] = entry["number"]
+    if entry["is_estimated"] and entry["end_uncertainty"] <= MAX_NARROW_NANOSECONDS:
+        totals["narrow_count"] += entry["count"]
+    else:
+        totals["wide_count"] += entry["count"]
+    bucket = _get_bucket(entry["end_uncertainty"] / 1e9) if entry["end_uncertainty"] else 0
+    state.blind_interval_histogram[bucket] += entry["count"]
+    return True
+
+
+@subroutine
+def _apply_batch(
+    state: StageArrays, log: LogView, start: int, log_position: int, decoded: RecordArray
+) -> None:
+    header = log.batches[start]
+    host = header["host"]
+    is_resent = header["encoded_at"] <= state.hosts[host]["encoded_at"]
+    has_result, payload_start = False, start + header["length"]
+    for entry in decoded[: entries.decode_batch(log, start, log_position, decoded)]:
+        kind = entry["kind"]
+        has_result, payload_start = False, entry["log_position"] - log_position + 1
+        if not _admit_entry(state, entry):
+            continue
+        if not RecordKind.READ_BEGIN.value <= kind <= RecordKind.READ_LATE.value:
+            operations.apply_write(state, entry, host)
+        elif kind != RecordKind.READ_BEGIN.value or not is_resent:  # the read may have ended since
+            has_result = operations.apply_read(state, entry, host)
+    if has_result:
+        sort_key = state.events[state.totals[0]["event_count"] - 1]["sort_key"]
+        for index in range(payload_start, start + header["length"]):
+            _copy_event(state, log.records[index], sort_key, log_position + index)
+
+
+@subroutine
+def _end_host_operations(state: StageArrays, host: int) -> None:
+    for operation in state.operations:
+        if operation["key"] and operation["host"] == host:
+            operations.end_unreported(state, operation, operations.ABANDONED_READ_NANOSECONDS)
+
+
+@subroutine
+def _end_writer_operations(state: StageArrays, writer: int) -> None:
+    for operation in state.operations:
+        if operation["key"] and operation["key"] >> SEQUENCE_BITS == writer:
+            operations.end_unreported(state, operation, 0)
+
+
+@subroutine
+def _join_host(state: StageArrays, header: np.void, log_position: int) -> None:
+    """`header` is a BATCH or a WATERMARK."""
+    host, totals = state.hosts[header["host"]], state.totals[0]
+    totals["max_time"] = max(totals["max_time"], header["encoded_at"])
+    if not host["spool_id"]:
+        host["synchronized_position"] = log_position
+    elif host["spool_id"] != header["spool_id"]:
+        _end_host_operations(state, header["host"])
+    host["is_active"], host["spool_id"] = True, header["spool_id"]
+
+
+@subroutine
+def _drop_host(state: StageArrays, host: int) -> None:
+    _end_host_operations(state, host)
+    state.hosts[host]["is_active"] = False
+
+
+@subroutine
+def _apply_watermark(state: StageArrays, record: np.void, log_position: int) -> None:
+    host = state.hosts[record["host"]]
+    host["watermark"] = max(host["watermark"], record["watermark"])
+    host["encoded_at"] = max(host["encoded_at"], record["encoded_at"])
+    if host["watermark"] >= state.totals[0]["watermark"]:
+        host["synchronized_position"] = log_position
+
+
+@subroutine
+def _advance_watermark(state: StageArrays, record_count: int) -> None:
+    """Without an active host, every record takes one position, as in a log of format 1."""
+    watermark = NEVER
+    for host in state.hosts:
+        if host["is_active"]:
+            watermark = min(watermark, host["watermark"])
+    if watermark == NEVER:
+        watermark = stage_state.get_present_time(state) + record_count
+    state.totals[0]["watermark"] = max(state.totals[0]["watermark"], watermark)
+
+
+@subroutine
+def _apply_untimed(state: StageArrays, records: RecordArray, log_position: int) -> None:
+    """Order a record and its payload after everything that precedes it in the log."""
+    owner, totals = records[0], state.totals[0]
+    if owner["kind"] in REFERENCE_TIME_KINDS:
+        totals["max_time"] = max(totals["max_time"], owner["address"])
+    if owner["kind"] in (RecordKind.WRITER_CLOSED.value, RecordKind.WRITER_FENCED.value):
+        _end_writer_operations(state, owner["content"])
+    sort_key = stage_state.make_sort_key(stage_state.get_present_time(state), True)
+    for index in range(len(records)):
+        _copy_event(state, records[index], sort_key, log_position + index)
+
+
+@subroutine
+def _get_length(log: LogView, index: int) -> int:
+    """Return the length of a batch, or of a record with its payload. It may exceed `log`."""
+    record = log.records[index]
+    if record["kind"] == RecordKind.BATCH.value:
+        return int(np.int64(log.batches[index]["length"]))
+    if record["kind"] != RecordKind.NOTE.value and not record["flags"] & FLAG_HAS_PAYLOAD:
+        return 1
+    if index + 1 == len(log.records):
+        return 2
+    if log.records[index + 1]["kind"] != RecordKind.PAYLOAD.value:
+        return 1
+    return int(2 - (-log.records[index + 1]["address"] // PAYLOAD_BYTES_PER_RECORD))
+
+
+@subroutine
+def _ends_operations(state: StageArrays, log: LogView, index: int) -> bool:
+    kind = log.records[index]["kind"]
+    if kind in (RecordKind.BATCH.value, RecordKind.WATERMARK.value):
+        header = log.watermarks[index]
+        is_last = kind == RecordKind.WATERMARK.value and header["is_last"] != 0
+        return bool(is_last or header["spool_id"] != state.hosts[header["host"]]["spool_id"])
+    return kind in (
+        RecordKind.WRITER_CLOSED.value,
+        RecordKind.WRITER_FENCED.value,
+        RecordKind.HOST_DROPPED.value,
+    )
+
+
+@subroutine
+def _has_capacity(state: StageArrays, log: LogView, index: int, length: int) -> bool:
+    totals, entry_count = state.totals[0], batch_format.MAX_BATCH_ENTRIES
+    required_count = totals["event_count"] + 2 * length
+    if _ends_operations(state, log, index):
+        required_count += 2 * totals["operation_count"]
+    if (
+        required_count <= len(state.events)
+        and totals["late_count"] + entry_count <= len(state.late)
+        and hash_table.has_capacity(state.operations, totals["operation_count"] + entry_count)
+        and hash_table.has_capacity(state.writers, totals["writer_count"] + entry_count)
+    ):
+        return True
+    totals["required_event_count"] = required_count
+    return False
+
+
+@concurrent_kernel
+def ingest_records(
+    state: StageArrays, log: LogView, log_position: int, decoded: RecordArray
+) -> int:
+    """Apply a prefix of `log`, and return its length. `decoded` has space for a batch's entries.
+
+    The prefix ends before an incomplete batch or payload, or where the arrays must grow. Only in
+    the second case is `required_event_count` positive.
+    """
+    state.totals[0]["required_event_count"] = 0
+    index = 0
+    while index < len(log.records):
+        kind, length = log.records[index]["kind"], _get_length(log, index)
+        if index + length > len(log.records) or not _has_capacity(state, log, index, length):
+            break
+        dropped_host = -1
+        if kind in (RecordKind.BATCH.value, RecordKind.WATERMARK.value):
+            _join_host(state, log.batches[index], log_position + index)
+        if kind == RecordKind.BATCH.value:
+            _apply_batch(state, log, index, log_position, decoded)
+        elif kind == RecordKind.WATERMARK.value:
+            _apply_watermark(state, log.watermarks[index], log_position + index)
+            dropped_host = log.watermarks[index]["host"] if log.watermarks[index]["is_last"] else -1
+        elif kind == RecordKind.HOST_DROPPED.value:
+            dropped_host = log.records[index]["content"]
+        elif kind <= RecordKind.PAYLOAD.value:
+            _apply_untimed(state, log.records[index : index + length], log_position + index)
+        if dropped_host >= 0:
+            _drop_host(state, dropped_host)
+        if kind != RecordKind.BATCH.value:
+            _advance_watermark(state, length)
+        index += length
+    return index

@@ -1,0 +1,177 @@
+"""Turn the entries of a host's batch into begin and end events.
+
+A begin event is never later than the call's true begin, and an end event never earlier than its
+true end. An end may therefore be delayed to the watermark. So may a write's begin, because the
+host's watermark promised that the write had not started.
+"""
+
+import numpy as np
+
+from stamphunt.judge.jit import subroutine
+from stamphunt.judge.ordering import encoder_kernels, hash_table
+from stamphunt.judge.ordering.stage_state import (
+    NEVER,
+    OperationState,
+    StageArrays,
+    add_event,
+    get_present_time,
+    make_sort_key,
+)
+from stamphunt.model.records import RecordKind
+
+# An abandoned read stays open in the judge this long, so that most late replies need no replay.
+# Meanwhile the judge keeps every version of its blocks.
+ABANDONED_READ_NANOSECONDS = 30_000_000_000
+
+
+@subroutine
+def _set_clock(event: np.void, entry: np.void, local_time: int) -> None:
+    event["log_position"], event["local_time"] = entry["log_position"], local_time
+    event["clock_id"] = entry["clock_id"] if entry["end_uncertainty"] else 0
+
+
+@subroutine
+def _add_begin(state: StageArrays, kind: int, entry: np.void, blocks: np.void) -> int:
+    time: int = max(entry["begin"], state.totals[0]["watermark"])
+    event = add_event(state, kind, entry["operation"], blocks, make_sort_key(time, False))
+    _set_clock(event, entry, entry["issued_at"])
+    return time
+
+
+@subroutine
+def _add_end(state: StageArrays, kind: int, entry: np.void, begin: int) -> None:
+    time = max(entry["end"], begin, state.totals[0]["watermark"])
+    event = add_event(state, kind, entry["operation"], entry, make_sort_key(time, True))
+    event["content"], event["flags"] = entry["content"], entry["flags"]
+    _set_clock(event, entry, entry["completed_at"])
+
+
+@subroutine
+def _add_late(state: StageArrays, entry: np.void, start_position: int) -> None:
+    totals = state.totals[0]
+    late = state.late[totals["late_count"]]
+    totals["late_count"] += 1
+    encoder_kernels.copy_record(entry, late)
+    late["due_at"] = max(entry["end"], totals["watermark"])
+    late["start_position"], late["log_position"] = start_position, entry["log_position"]
+
+
+@subroutine
+def _open_operation(state: StageArrays, operation: np.void, entry: np.void, host: int) -> None:
+    operation["key"], operation["address"] = entry["operation"], entry["address"]
+    operation["count"] = operation["remaining_count"] = entry["count"]
+    operation["host"], operation["log_position"] = host, entry["log_position"]
+    operation["begin"], operation["abandoned_at"] = 0, NEVER
+    operation["state"] = OperationState.PLANNED.value
+    state.totals[0]["operation_count"] += 1
+
+
+@subroutine
+def _close_operation(state: StageArrays, index: int) -> None:
+    hash_table.delete_row(state.operations, index)
+    state.totals[0]["operation_count"] -= 1
+
+
+@subroutine
+def apply_write(state: StageArrays, entry: np.void, host: int) -> None:
+    kind, stamp = entry["kind"], entry["operation"]
+    index = hash_table.find_row(state.operations, stamp)
+    write = state.operations[index]
+    is_open = write["key"] != 0
+    is_unreported = is_open and write["state"] == OperationState.UNREPORTED.value
+    if kind == RecordKind.WRITE_INTENT.value:
+        if not is_open:
+            _open_operation(state, write, entry, host)
+        return
+    is_planned = is_open and write["state"] == OperationState.PLANNED.value
+    if kind == RecordKind.WRITE_NOT_ISSUED.value:
+        if is_unreported:
+            add_event(state, kind, stamp, write, make_sort_key(get_present_time(state), True))
+        if is_unreported or is_planned:
+            _close_operation(state, index)
+        return
+    if is_planned:
+        write["begin"] = _add_begin(state, RecordKind.WRITE_INTENT.value, entry, write)
+        write["state"] = OperationState.WRITING.value
+    if kind == RecordKind.WRITE_STARTED.value and not is_planned:
+        return
+    _add_end(state, kind, entry, write["begin"] if is_open else 0)
+    if kind == RecordKind.WRITE_STARTED.value:
+        return
+    if is_unreported:
+        _add_late(state, entry, write["log_position"])
+    elif entry["end"] < state.totals[0]["watermark"]:
+        _add_late(state, entry, state.hosts[host]["synchronized_position"])
+    if is_open:
+        _close_operation(state, index)
+
+
+@subroutine
+def _abandon_read(state: StageArrays, read: np.void, time: int) -> None:
+    if time < read["abandoned_at"]:
+        read["abandoned_at"] = time
+        kind = RecordKind.READ_ABANDONED.value
+        add_event(state, kind, read["key"], read, make_sort_key(time, True))
+
+
+@subroutine
+def _start_read(state: StageArrays, read: np.void, entry: np.void, host: int) -> None:
+    _open_operation(state, read, entry, host)
+    read["state"] = OperationState.READING.value
+    read["log_position"] = state.hosts[host]["synchronized_position"]
+    if entry["begin"] < state.totals[0]["watermark"]:
+        read["abandoned_at"] = 0  # the judge never opens it
+    else:
+        read["begin"] = _add_begin(state, RecordKind.READ_BEGIN.value, entry, entry)
+        _add_end(state, RecordKind.WRITE_STARTED.value, entry, read["begin"])
+
+
+@subroutine
+def apply_read(state: StageArrays, entry: np.void, host: int) -> bool:
+    """Return whether the last event is the entry's result, which its payload must follow."""
+    kind, totals = entry["kind"], state.totals[0]
+    index = hash_table.find_row(state.operations, entry["operation"])
+    read = state.operations[index]
+    end = max(entry["end"], totals["watermark"])
+    if kind in (RecordKind.READ_BEGIN.value, RecordKind.READ_ABANDONED.value):
+        if not read["key"]:
+            _start_read(state, read, entry, host)
+        if kind == RecordKind.READ_ABANDONED.value:
+            _abandon_read(state, read, end + ABANDONED_READ_NANOSECONDS)
+        return False
+
+    if read["key"]:
+        is_late, begin = end >= read["abandoned_at"], read["begin"]
+        start_position = read["log_position"]
+        read["remaining_count"] -= min(entry["count"], read["remaining_count"])
+        if not read["remaining_count"]:
+            _close_operation(state, index)
+    else:
+        is_late = entry["begin"] < totals["watermark"]
+        begin = 0 if is_late else _add_begin(state, RecordKind.READ_BEGIN.value, entry, entry)
+        start_position = state.hosts[host]["synchronized_position"]
+    has_failed = kind == RecordKind.READ_FAILED.value
+    if not is_late:
+        _add_end(state, kind if has_failed else RecordKind.READ_RESULT.value, entry, begin)
+    elif not has_failed:
+        _add_late(state, entry, start_position)
+        totals["late_read_count"] += entry["count"]
+    return not is_late
+
+
+@subroutine
+def end_unreported(state: StageArrays, operation: np.void, read_delay: int) -> None:
+    """End an operation whose outcome may never be journaled. This adds at most two events.
+
+    A planned write may have started at any time since the watermark, and may start at any time.
+    """
+    key, now = operation["key"], max(get_present_time(state), operation["begin"])
+    if operation["state"] == OperationState.READING.value:
+        _abandon_read(state, operation, now + read_delay)
+    elif operation["state"] != OperationState.UNREPORTED.value:
+        if operation["state"] == OperationState.PLANNED.value:
+            operation["begin"] = state.totals[0]["watermark"]
+            sort_key = make_sort_key(operation["begin"], False)
+            add_event(state, RecordKind.WRITE_INTENT.value, key, operation, sort_key)
+        add_event(state, RecordKind.WRITE_UNKNOWN.value, key, operation, make_sort_key(now, True))
+        operation["state"] = OperationState.UNREPORTED.value

@@ -1,0 +1,116 @@
+"""One shard's judge behind its ordering stage, with the slow path for late outcomes."""
+
+import time
+from collections.abc import AsyncIterator, Callable
+
+import numpy as np
+
+from stamphunt.judge.judge import Judge
+from stamphunt.judge.operation_index.log_reader import LogReader
+from stamphunt.judge.ordering import slow_path
+from stamphunt.judge.ordering.sorting import OrderedRecords
+from stamphunt.judge.ordering.stage import OrderingStage
+from stamphunt.judge.results import Event, JudgeCounts, Violation
+from stamphunt.model.arrays import Int64Array, RecordArray
+from stamphunt.model.records import RecordKind
+
+# A violation costs as much as hundreds of legal blocks, so the size of a slice follows the time
+# that the last one took.
+_MIN_SLICE_BLOCKS = 256
+_MAX_SLICE_BLOCKS_PER_SECOND = 8_192_000
+
+
+class OrderedJudge:
+    def __init__(
+        self,
+        judge: Judge,
+        stage: OrderingStage,
+        create_reader: Callable[[int], LogReader],
+        slice_seconds: float,
+    ) -> None:
+        """`create_reader` takes the log position at which the reader's log ends."""
+        self.judge = judge
+        self.stage = stage
+        self.position = stage.position  # every event with a smaller time has been judged
+        self._create_reader = create_reader
+        self._slice_seconds = slice_seconds
+        self._max_slice_blocks = int(slice_seconds * _MAX_SLICE_BLOCKS_PER_SECOND)
+        self._slice_blocks = self._max_slice_blocks
+
+    @property
+    def counts(self) -> JudgeCounts:
+        counts = self.judge.counts
+        counts.reads_judged += self.stage.late_read_count
+        return counts
+
+    def get_unsettled_writers(self) -> Int64Array:
+        """Return the writers with an open operation or an unknown write without a write fence."""
+        return np.union1d(self.judge.get_unsettled_writers(), self.stage.get_open_writers())
+
+    async def apply_records(self, records: RecordArray) -> AsyncIterator[list[Event]]:
+        """Read the records at `stage.log_position`, and yield the events of each slice of work.
+
+        Between slices the judge may be queried, but neither it nor the stage may be checkpointed.
+        """
+        ordered = self.stage.order_records(records)
+        kinds = ordered.records["kind"]
+        is_stop = kinds == RecordKind.NUMBER_GAP.value
+        if self.stage.has_late_outcomes:
+            is_stop |= kinds == RecordKind.GENERATION.value
+        totals = np.cumsum(ordered.records["count"], dtype=np.int64)
+        start = 0
+        for stop in (*np.flatnonzero(is_stop).tolist(), len(kinds)):
+            while start < stop:
+                limit = totals[start] + self._slice_blocks  # payload records have no count
+                end = min(int(totals.searchsorted(limit, "right")), stop)
+                yield self._apply_slice(ordered.select_range(start, end))
+                start = end
+            if stop < len(kinds):
+                yield await self._handle_stop(ordered.select_range(stop, stop + 1))
+                start = stop + 1
+        self.judge.advance_position(self.stage.position)
+        self.position = self.stage.position
+
+    def skip_gap(self, resume_position: int) -> None:
+        """Continue at the log position `resume_position`. Only invalid bytes are reported then."""
+        self.stage.skip_gap(resume_position)
+        self.judge.skip_gap(max(self.judge.position, self.stage.position))
+        self.position = self.stage.position
+
+    def _apply_slice(self, ordered: OrderedRecords) -> list[Event]:
+        started_at = time.monotonic()
+        events = self.judge.apply(ordered.records, ordered.positions)
+        for event in events:
+            if isinstance(event, Violation):
+                slow_path.annotate_violation(event, ordered)
+        is_slow = time.monotonic() - started_at > self._slice_seconds
+        size = self._slice_blocks // 2 if is_slow else self._slice_blocks * 5 // 4
+        self._slice_blocks = min(max(size, _MIN_SLICE_BLOCKS), self._max_slice_blocks)
+        return events
+
+    async def _handle_stop(self, stop: OrderedRecords) -> list[Event]:
+        """`stop` is one NUMBER_GAP or GENERATION."""
+        judge, position = self.judge, int(stop.positions[0])
+        judge.advance_position(position)
+        events: list[Event] = []
+        if stop.records["kind"][0] == RecordKind.NUMBER_GAP:
+            judge.skip_gap(position)
+        else:
+            generation = int(stop.records["address"][0])
+            events += await self._judge_late_outcomes(generation, int(stop.log_positions[0]))
+        judge.advance_position(position + 1)
+        return events
+
+    async def _judge_late_outcomes(self, generation: int, log_position: int) -> list[Violation]:
+        judge, late = self.judge, self.stage.take_late_outcomes(generation)
+        if not len(late):
+            return []
+        reader = self._create_reader(max(log_position, int(late["log_position"].max())) + 1)
+        result = await slow_path.judge_late_outcomes(judge, reader, late, generation)
+        if reader.has_missed_records:
+            judge.skip_gap(judge.position)
+        for address, stamp in result.overwritten:
+            judge.retire_stamp(address, stamp)
+        for violation in result.violations:
+            violation.position = judge.position
+        return [violation for violation in result.violations if judge.admit_violation(violation)]

@@ -1,0 +1,205 @@
+"""The ordering stage: a deterministic function from one shard's log to records in time order.
+
+Its results do not depend on how the log is divided into chunks, or on checkpoints.
+"""
+
+import numpy as np
+import zstandard
+from msgspec import Struct, msgpack
+
+from stamphunt.judge.ordering import hash_table, ingestion, sorting, stage_state
+from stamphunt.judge.ordering.batch_format import MAX_BATCH_ENTRIES, view_log
+from stamphunt.judge.ordering.entries import ENTRY_DTYPE
+from stamphunt.judge.ordering.rows import concatenate_rows, decode_rows, resize_rows
+from stamphunt.judge.ordering.sorting import OrderedRecords
+from stamphunt.judge.ordering.stage_state import OperationState, StageArrays
+from stamphunt.judge.protocol import OrderingStatus
+from stamphunt.model.arrays import Int64Array, RecordArray
+from stamphunt.model.content import SEQUENCE_BITS
+from stamphunt.model.histogram import create_histogram
+from stamphunt.model.records import RECORD_DTYPE, RecordKind
+
+
+class _StageCheckpoint(Struct, kw_only=True):
+    log_position: int
+    next_position: int
+    position: int
+    is_after_gap: bool
+    held_records: bytes
+    totals: bytes
+    hosts: bytes
+    writers: bytes
+    operations: bytes
+    events: bytes
+    late: bytes
+    blind_interval_histogram: list[int]
+
+
+class OrderingStage:
+    def __init__(self, host_count: int, log_position: int = 0) -> None:
+        """The records before `log_position` are of format 1."""
+        self.log_position = log_position  # of the next record
+        self.position = log_position  # every event with a smaller time has been released
+        self._next_position = log_position
+        self._held_records = np.zeros(0, RECORD_DTYPE)  # an incomplete batch or payload
+        self._is_after_gap = False
+        self._decoded = np.zeros(MAX_BATCH_ENTRIES, ENTRY_DTYPE)
+        self._arrays = StageArrays(
+            totals=np.zeros(1, stage_state.TOTALS_DTYPE),
+            hosts=np.zeros(host_count, stage_state.HOST_DTYPE),
+            writers=hash_table.create_table(np.zeros(0, stage_state.WRITER_DTYPE), 0),
+            operations=hash_table.create_table(np.zeros(0, stage_state.OPERATION_DTYPE), 0),
+            events=np.zeros(0, stage_state.EVENT_DTYPE),
+            late=np.zeros(0, stage_state.LATE_DTYPE),
+            blind_interval_histogram=create_histogram(),
+        )
+        self._arrays.totals["watermark"] = log_position
+
+    @classmethod
+    def decode_checkpoint(cls, data: bytes) -> "OrderingStage":
+        saved = msgpack.decode(zstandard.decompress(data), type=_StageCheckpoint)
+        writers = decode_rows(saved.writers, stage_state.WRITER_DTYPE)
+        operations = decode_rows(saved.operations, stage_state.OPERATION_DTYPE)
+        stage = cls(0, saved.log_position)
+        stage.position, stage._next_position = saved.position, saved.next_position
+        stage._held_records = decode_rows(saved.held_records, RECORD_DTYPE)
+        stage._is_after_gap = saved.is_after_gap
+        stage._arrays = StageArrays(
+            totals=decode_rows(saved.totals, stage_state.TOTALS_DTYPE),
+            hosts=decode_rows(saved.hosts, stage_state.HOST_DTYPE),
+            writers=hash_table.create_table(writers, len(writers)),
+            operations=hash_table.create_table(operations, len(operations)),
+            events=decode_rows(saved.events, stage_state.EVENT_DTYPE),
+            late=decode_rows(saved.late, stage_state.LATE_DTYPE),
+            blind_interval_histogram=np.array(saved.blind_interval_histogram, np.int64),
+        )
+        return stage
+
+    def encode_checkpoint(self) -> bytes:
+        arrays = self._arrays
+        saved = _StageCheckpoint(
+            log_position=self.log_position,
+            next_position=self._next_position,
+            position=self.position,
+            is_after_gap=self._is_after_gap,
+            held_records=self._held_records.tobytes(),
+            totals=arrays.totals.tobytes(),
+            hosts=arrays.hosts.tobytes(),
+            writers=hash_table.get_rows(arrays.writers).tobytes(),
+            operations=hash_table.get_rows(arrays.operations).tobytes(),
+            events=arrays.events[: self._get_total("event_count")].tobytes(),
+            late=arrays.late[: self._get_total("late_count")].tobytes(),
+            blind_interval_histogram=arrays.blind_interval_histogram.tolist(),
+        )
+        return zstandard.compress(msgpack.encode(saved), 1)
+
+    @property
+    def has_late_outcomes(self) -> bool:
+        return self._get_total("late_count") > 0
+
+    @property
+    def late_read_count(self) -> int:
+        """The number of blocks that reads returned and that the judge did not get."""
+        return self._get_total("late_read_count")
+
+    def order_records(self, records: RecordArray) -> OrderedRecords:
+        """Read the records at `log_position`, and return those that the watermark has passed."""
+        self.log_position += len(records)
+        records = np.require(records, RECORD_DTYPE, ["C", "A"])
+        if self._is_after_gap:
+            records = self._skip_partial_batch(records)
+        if len(self._held_records):
+            records = concatenate_rows([self._held_records, records])
+        while True:
+            log, log_position = view_log(records), self.log_position - len(records)
+            length = ingestion.ingest_records(self._arrays, log, log_position, self._decoded)
+            records = log.records[length:]
+            if not (required_count := self._get_total("required_event_count")):
+                break
+            self._resize_arrays(required_count)
+        self._held_records = records.copy()
+        return self._release_events()
+
+    def skip_gap(self, resume_position: int) -> None:
+        """Continue at the log position `resume_position`, after records that are lost."""
+        self.log_position, self._held_records = resume_position, self._held_records[:0]
+        self._is_after_gap = bool(self._arrays.hosts["spool_id"].any())
+        self._arrays.totals["watermark"] = max(self._get_total("watermark"), resume_position)
+        self.position = max(self.position, resume_position)
+
+    def take_late_outcomes(self, position: int) -> RecordArray:
+        """Remove and return the rows of LATE_DTYPE that are due before `position`."""
+        late = self._arrays.late[: self._get_total("late_count")]
+        is_due = late["due_at"] < position
+        due, remaining = late[is_due], late[~is_due]
+        late[: len(remaining)] = remaining
+        self._arrays.totals["late_count"] = len(remaining)
+        return due
+
+    def get_host_watermarks(self) -> dict[int, int]:
+        """Return the watermark of each host that the stage waits for."""
+        hosts = self._arrays.hosts
+        active = np.flatnonzero(hosts["is_active"])
+        return dict(zip(active.tolist(), hosts["watermark"][active].tolist(), strict=True))
+
+    def get_open_writers(self) -> Int64Array:
+        """Return the writers with a write that has an intent and no outcome."""
+        operations = self._arrays.operations
+        keys = operations["key"][operations["state"] <= OperationState.WRITING.value]
+        writers: Int64Array = np.unique(keys[keys > 0] >> SEQUENCE_BITS)
+        return writers
+
+    def get_status(self) -> OrderingStatus:
+        operations = self._arrays.operations
+        rows = operations[operations["state"] == OperationState.UNREPORTED.value]
+        counts = np.bincount(rows["host"], rows["count"] * (rows["key"] > 0)).astype(np.int64)
+        return OrderingStatus(
+            operations_without_outcome=int(counts.sum()),
+            without_outcome_by_host={
+                host: count for host, count in enumerate(counts.tolist()) if count
+            },
+            operations_with_narrow_bounds=self._get_total("narrow_count"),
+            operations_with_wide_bounds=self._get_total("wide_count"),
+            blind_interval_histogram=self._arrays.blind_interval_histogram.copy(),
+        )
+
+    def _get_total(self, name: str) -> int:
+        return int(self._arrays.totals[name][0])
+
+    def _skip_partial_batch(self, records: RecordArray) -> RecordArray:
+        """Without their BATCH, a batch's records would be taken for records without times."""
+        kinds = records["kind"]
+        is_control = (kinds >= RecordKind.PREFILL_INTENT) & (kinds <= RecordKind.NOTE)
+        is_first = is_control | (kinds == RecordKind.BATCH) | (kinds >= RecordKind.WATERMARK)
+        self._is_after_gap = not is_first.any()
+        return records[len(records) if self._is_after_gap else is_first.argmax() :]
+
+    def _resize_arrays(self, event_count: int) -> None:
+        arrays, late_count = self._arrays, self._get_total("late_count")
+        self._arrays = arrays._replace(
+            writers=hash_table.resize_table(
+                arrays.writers, self._get_total("writer_count") + MAX_BATCH_ENTRIES
+            ),
+            operations=hash_table.resize_table(
+                arrays.operations, self._get_total("operation_count") + MAX_BATCH_ENTRIES
+            ),
+            events=resize_rows(arrays.events, self._get_total("event_count"), event_count),
+            late=resize_rows(arrays.late, late_count, late_count + MAX_BATCH_ENTRIES),
+        )
+
+    def _release_events(self) -> OrderedRecords:
+        arrays, event_count = self._arrays, self._get_total("event_count")
+        ordered, remaining_count, position = sorting.release_events(
+            arrays.events[:event_count],
+            self._get_total("watermark"),
+            arrays.writers,
+            self._next_position,
+        )
+        arrays.totals["event_count"] = remaining_count
+        self.position = max(self.position, position)
+        if len(ordered.positions):
+            self._next_position = int(ordered.positions[-1]) + 1
+            self._resize_arrays(event_count)  # returns the memory that a stalled host has cost
+        if not arrays.hosts["is_active"].any():  # no watermark will pass events with equal times
+            self.position = max(self.position, self._next_position)
+        return ordered

@@ -1,0 +1,111 @@
+"""Soundness and detection under seeded clock and process faults, against the true times."""
+
+import asyncio
+import random
+
+import numpy as np
+import pytest
+
+from stamphunt.judge.ordering import clock_client, reference_clock
+from stamphunt.judge.ordering.entries import decode_entries
+from stamphunt.judge.ordering.host_timeline import HostTimeline
+from stamphunt.judge.results import WRITE_OPEN
+from stamphunt.model.records import RecordKind
+from tests.support.ordering_logs import LogJudge
+from tests.support.ordering_simulation import BLOCK_COUNT, HOST_COUNT, OrderingSimulation
+
+REPLY_KINDS = RecordKind.WRITE_ACKNOWLEDGED, RecordKind.READ_RESULT, RecordKind.READ_LATE
+
+
+def count_misordered_calls(simulation):
+    """Count the calls that the bounds put after a call that had not ended when they began."""
+    entries = decode_entries(simulation.log, 0)
+    entries = np.sort(entries[np.isin(entries["kind"], REPLY_KINDS)], order="end")
+    calls = [simulation.calls[operation] for operation in entries["operation"].tolist()]
+    latest_ends = np.maximum.accumulate([0, *(call.completed_at for call in calls)])
+    preceding_counts = entries["end"].searchsorted(entries["begin"])
+    return int((latest_ends[preceding_counts] > [call.issued_at for call in calls]).sum())
+
+
+def count_wrong_audit_results(judge, scan):
+    states = judge.ordered.judge.get_block_states(np.arange(BLOCK_COUNT))
+    is_quiet = (states.changed_positions < scan.start_generation) & (states.flags & WRITE_OPEN == 0)
+    return sum(
+        scan.contents[block] not in states.get_stamps(block) for block in is_quiet.nonzero()[0]
+    )
+
+
+async def judge_simulation(simulation, directory, seed):
+    """Judge in random chunks, with restarts. Return the judge and the number of false findings."""
+    generator = random.Random(seed)
+    judge = LogJudge(simulation.log, directory, HOST_COUNT, ["linearizable", "regular"][seed % 2])
+    scans, wrong_count = list(simulation.scans), 0
+    while judge.ordered.stage.log_position < len(simulation.log):
+        await judge.apply_records(generator.choice([1, 7, 60, 300]))
+        while scans and judge.ordered.position >= scans[0].end_generation:
+            wrong_count += count_wrong_audit_results(judge, scans.pop(0))
+        if generator.random() < 0.02:
+            judge.restore_checkpoint()
+    assert not scans
+    return judge, wrong_count + len(judge.violations)
+
+
+def count_false_findings(directory, seeds):
+    total = 0
+    for seed in seeds:
+        (directory / str(seed)).mkdir()
+        simulation = OrderingSimulation(seed, directory / str(seed))
+        total += asyncio.run(judge_simulation(simulation, directory / str(seed), seed))[1]
+    return total
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_correct_store_gets_no_finding(tmp_path, seed):
+    simulation = OrderingSimulation(seed, tmp_path)
+    assert count_misordered_calls(simulation) == 0
+    judge, false_finding_count = asyncio.run(judge_simulation(simulation, tmp_path, seed))
+    assert (judge.violations, false_finding_count) == ([], 0)
+    assert not judge.ordered.judge.history_lost
+    assert not judge.ordered.stage.has_late_outcomes
+
+    entries = decode_entries(simulation.log, 0)
+    replies = set(
+        entries[np.isin(entries["kind"], REPLY_KINDS[1:])][["operation", "address"]].tolist()
+    )
+    assert judge.ordered.counts.reads_judged == len(replies) > 1000
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_findings_do_not_depend_on_chunks_or_checkpoints(tmp_path, seed):
+    simulation = OrderingSimulation(seed, tmp_path, stale_seconds=0.005)
+    chunked, _ = asyncio.run(judge_simulation(simulation, tmp_path / "chunked", seed))
+    consistency = chunked.ordered.judge.consistency
+    whole = LogJudge(simulation.log, tmp_path / "whole", HOST_COUNT, consistency)
+    assert asyncio.run(whole.apply_records()) == chunked.violations
+    assert len(whole.violations) > 100
+    assert whole.ordered.counts == chunked.ordered.counts
+    for address in range(BLOCK_COUNT):
+        assert whole.get_legal_stamps(address) == chunked.get_legal_stamps(address)
+
+
+def test_the_simulation_detects_narrowed_bounds(tmp_path, monkeypatch):
+    add_exchange = HostTimeline.add_exchange
+
+    def add_narrowed_exchange(timeline, exchange):
+        sent_at, reference_time, received_at, epoch, _ = exchange
+        margin = exchange.round_trip // 4
+        add_exchange(
+            timeline,
+            clock_client.Exchange(sent_at + margin, reference_time, received_at - margin, epoch),
+        )
+
+    monkeypatch.setattr(HostTimeline, "add_exchange", add_narrowed_exchange)
+    assert count_false_findings(tmp_path, range(3)) > 0
+
+
+def test_the_simulation_detects_times_from_a_deposed_reference(tmp_path, monkeypatch):
+    async def trust_own_epoch(clock):
+        return clock._epoch.number
+
+    monkeypatch.setattr(reference_clock.ReferenceClock, "_find_newest_epoch", trust_own_epoch)
+    assert count_false_findings(tmp_path, range(10)) > 0

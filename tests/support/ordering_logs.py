@@ -1,0 +1,182 @@
+"""Judging a log that is in memory, and writing one from calls with known times."""
+
+from collections import Counter
+
+import numpy as np
+
+from stamphunt.judge.content_store import ContentStore
+from stamphunt.judge.judge import Judge
+from stamphunt.judge.operation_index.index import OperationIndex
+from stamphunt.judge.operation_index.log_reader import LogReader
+from stamphunt.judge.ordering.clock_client import Exchange
+from stamphunt.judge.ordering.host_timeline import HostTimeline
+from stamphunt.judge.ordering.ordered_judge import OrderedJudge
+from stamphunt.judge.ordering.reference_clock import FIRST_REFERENCE_TIME
+from stamphunt.judge.ordering.rows import concatenate_rows
+from stamphunt.judge.ordering.stage import OrderingStage
+from stamphunt.judge.results import Violation
+from stamphunt.model.content import make_stamp, split_stamp
+from stamphunt.model.layout import Layout
+from stamphunt.model.records import (
+    FLAG_HAS_PAYLOAD,
+    TIMED_RECORD_DTYPE,
+    RecordKind,
+    encode_payload,
+    make_control_record,
+)
+from stamphunt.stamp.blocks import identify_bytes
+
+LAYOUT = Layout(
+    run_id=7,
+    block_size=1024,
+    file_count=1,
+    file_blocks=1 << 20,
+    prefill_blocks=0,
+    region_blocks=1 << 20,
+    shard_count=1,
+)
+UNNUMBERED_KINDS = (
+    RecordKind.WRITE_INTENT,
+    RecordKind.WRITE_NOT_ISSUED,
+    RecordKind.WRITE_STARTED,
+    RecordKind.READ_BEGIN,
+)
+
+
+class LogJudge:
+    def __init__(self, log, directory, host_count, consistency="linearizable"):
+        self.log = log
+        self.violations = []
+        self._directory = directory
+        directory.mkdir(exist_ok=True)
+        self._index = OperationIndex(LAYOUT, ContentStore(directory))
+        self._index.add_records(0, log)
+        self._open_judge(Judge(LAYOUT, consistency, directory / "judge"), OrderingStage(host_count))
+
+    def create_reader(self, end_position):
+        async def read_records(position, max_records):
+            return self.log[position : position + max_records]
+
+        return LogReader(index=self._index, end_position=end_position, read_records=read_records)
+
+    async def apply_records(self, record_count=None):
+        records = self.log[self.ordered.stage.log_position :][:record_count]
+        async for events in self.ordered.apply_records(records):
+            self.violations += [event for event in events if isinstance(event, Violation)]
+        return self.violations
+
+    def restore_checkpoint(self):
+        judge, data = self.ordered.judge, self.ordered.stage.encode_checkpoint()
+        paths = judge.write_checkpoint()
+        self._open_judge(
+            Judge.restore(LAYOUT, judge.consistency, self._directory / "judge", paths),
+            OrderingStage.decode_checkpoint(data),
+        )
+
+    def get_legal_stamps(self, address):
+        return self.ordered.judge.get_block_states(np.array([address])).get_stamps(0)
+
+    def _open_judge(self, judge, stage):
+        self.ordered = OrderedJudge(judge, stage, self.create_reader, 1.0)
+
+
+class RecordBuffer:
+    """Numbers a host's records as its relay does."""
+
+    def __init__(self):
+        self.rows = []
+        self._numbers = Counter()
+
+    def add_record(self, kind, address, operation, times=(0, 0), content=0, count=1, data=None):
+        writer, number, flags = split_stamp(operation)[0], 0, 0
+        if kind not in UNNUMBERED_KINDS:
+            number = self._numbers[writer] = self._numbers[writer] + 1
+        if data is not None:
+            content, flags = identify_bytes(LAYOUT, address, data), FLAG_HAS_PAYLOAD
+        self.rows.append((address, content, operation, number, count, kind, flags, *times))
+        if data is not None:
+            self.rows += [(*row, 0, 0) for row in encode_payload(data).tolist()]
+
+    def take_records(self):
+        rows, self.rows = self.rows, []
+        return np.array(rows, TIMED_RECORD_DTYPE)
+
+
+def get_reference_time(seconds):
+    return FIRST_REFERENCE_TIME + round(seconds * 1e9)
+
+
+class ScriptedLog:
+    """A log of hosts whose clocks differ by an offset. All arguments are true times in seconds."""
+
+    def __init__(self, host_count=2, round_trip_seconds=0.002):
+        self.appends = []
+        self.hosts = [ScriptedHost(self, index, round_trip_seconds) for index in range(host_count)]
+        self.ship_records(0.0)
+
+    def ship_records(self, *times):
+        for seconds in times:
+            for host in self.hosts:
+                host.ship_records(seconds)
+
+    def add_control(self, kind, seconds, content=0):
+        self.appends.append(make_control_record(kind, get_reference_time(seconds), content))
+
+    def finish_log(self, seconds):
+        for host in self.hosts:
+            host.ship_records(seconds, is_last=True)
+        self.add_control(RecordKind.GENERATION, seconds + 1)
+        return concatenate_rows(self.appends)
+
+
+class ScriptedHost:
+    def __init__(self, log, index, round_trip_seconds):
+        self.writer = 2 + index
+        self.buffer = RecordBuffer()
+        self.timeline = HostTimeline(LAYOUT, index, clock_id=1 + index, spool_id=1)
+        self._log = log
+        self._offset = (1 + index) * 77_000_000_000
+        self._round_trip_seconds = round_trip_seconds
+        self._sequence = 0
+
+    def create_operation(self):
+        self._sequence += 1
+        return make_stamp(self.writer, self._sequence)
+
+    def add_record(self, kind, address, operation, begin=0.0, end=0.0, **fields):
+        times = self._get_local_time(begin), self._get_local_time(end)
+        self.buffer.add_record(kind, address, operation, times, **fields)
+        return operation
+
+    def plan_write(self, address, count=1):
+        buffer, stamp = RecordBuffer(), self.create_operation()
+        buffer.add_record(RecordKind.WRITE_INTENT, address, stamp, count=count)
+        self._log.appends += self.timeline.encode_records(buffer.take_records(), 0).values()
+        return stamp
+
+    def add_write(self, address, begin, end, stamp=None, count=1):
+        stamp = stamp or self.plan_write(address, count)
+        return self.add_record(
+            RecordKind.WRITE_ACKNOWLEDGED, address, stamp, begin, end, count=count
+        )
+
+    def add_read(self, address, content, begin, end, **fields):
+        operation = self.create_operation()
+        return self.add_record(
+            RecordKind.READ_RESULT, address, operation, begin, end, content=content, **fields
+        )
+
+    def add_exchange(self, seconds):
+        delay = self._round_trip_seconds / 2
+        sent_at, received_at = map(self._get_local_time, (seconds - delay, seconds + delay))
+        exchange = Exchange(sent_at, get_reference_time(seconds), received_at, 1, not delay)
+        self.timeline.add_exchange(exchange)
+        return exchange
+
+    def ship_records(self, seconds, is_last=False):
+        scanned_at = self.add_exchange(seconds).sent_at
+        self._log.appends += self.timeline.encode_records(self.buffer.take_records(), 0).values()
+        self._log.appends.append(self.timeline.encode_watermark(scanned_at, is_last))
+
+    def _get_local_time(self, seconds):
+        return self._offset + round(seconds * 1e9)
