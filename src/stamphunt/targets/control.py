@@ -182,13 +182,15 @@ async def _access_block(session: Session, layout: Layout, probe: Probe, sequence
     batch = IoBatch(
         addresses=np.array([probe.address], np.int64),
         offsets=np.array([0, 1], np.int64),
-        is_write=np.array([probe.stamp != 0]),
+        is_write=np.array([probe.stamp is not None]),
         sequences=np.array([sequence], np.int64),
         buffer=allocate_buffer(layout.block_size),
         statuses=np.zeros(1, np.uint8),
         served_by=np.full(1, -1, np.int64),
     )
-    batch.buffer[:] = np.frombuffer(generate_block(layout, probe.address, probe.stamp), np.uint8)
+    if probe.stamp is not None:
+        block = generate_block(layout, probe.address, probe.stamp)
+        batch.buffer[:] = np.frombuffer(block, np.uint8)
     completed = asyncio.Event()
     session.submit(batch, lambda _: completed.set())
     await completed.wait()

@@ -29,7 +29,7 @@ class Probe(Struct):
 
     client_index: int
     address: int
-    stamp: int = 0  # the stamp to write; 0 reads
+    stamp: int | None = None  # the stamp to write, which may be ZEROS; None reads
 
 
 class ReplicaProbe(Struct):
