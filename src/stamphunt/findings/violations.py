@@ -2,7 +2,8 @@
 
 from collections.abc import Sequence
 
-from stamphunt.judge.operation_index.operations import decode_stamp
+from stamphunt.judge.operation_index.assembly import decode_stamp
+from stamphunt.judge.ordering.proof import compute_order_proof
 from stamphunt.judge.results import Violation
 from stamphunt.model.content import (
     FILE_NOT_FOUND,
@@ -82,6 +83,7 @@ def build_finding(
     summary = summarize_violation(violation, describe_stamp(content), witness)
     if violation.kind in FILE_KINDS:
         summary = summarize_file_defect(layout, address, content)
+    read = _find_violating_read(violation, operations)
     return Finding(
         kind=get_proven_kind(violation),
         may_be_lost=violation.kind == FindingKind.LOST_WRITE,
@@ -96,16 +98,23 @@ def build_finding(
         found_size=decode_file_size(content),
         first_wrong_byte=first_wrong_byte,
         operations=_add_violating_read(violation, operations),
-        position=violation.position,
+        order_proof=compute_order_proof(operations, [content, violation.witness, violation.reader])
+        if violation.witness and violation.witness != content
+        else None,
+        position=read.end if read and read.end is not None else violation.position,
         address=address,
         content=content,
     )
 
 
+def _find_violating_read(violation: Violation, operations: Sequence[Operation]) -> Operation | None:
+    reader = split_stamp(violation.reader)
+    return next((item for item in operations if (item.writer, item.sequence) == reader), None)
+
+
 def _add_violating_read(violation: Violation, operations: Sequence[Operation]) -> list[Operation]:
     writer, sequence = split_stamp(violation.reader)
-    is_listed = any((item.writer, item.sequence) == (writer, sequence) for item in operations)
-    if is_listed or violation.read_begin < 0:
+    if _find_violating_read(violation, operations) or violation.read_begin < 0:
         return list(operations)
     read = Operation(
         type="read",

@@ -4,6 +4,7 @@ import numpy as np
 
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.operation_index import index as lookup
+from stamphunt.judge.ordering import warmup as ordering
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.content import FIRST_CLIENT_WRITER, make_stamp
 from stamphunt.model.layout import Layout
@@ -61,3 +62,4 @@ def load_kernels() -> None:
     judge.check_invariants()
     Judge(LAYOUT, "regular", None).apply(_create_changed_read())
     lookup.load_kernels()
+    ordering.load_kernels(LAYOUT)
