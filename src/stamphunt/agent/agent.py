@@ -85,7 +85,8 @@ def _register_handlers(
     incarnation = secrets.token_hex(8)
     adapter = load_adapter(context.spec.scenario.target.adapter)
     read_injections = cache(lambda: adapter.read_injections(context.machine_directory))
-    load_names = [name for name, item in processes.items() if item.kind in ("client", "relay")]
+    # The relays stay, to journal what the clients have left in their spools.
+    client_names = [name for name, item in processes.items() if item.kind == "client"]
 
     def create_report(*_: object) -> protocol.AgentReport:
         crashes = supervisor.get_crashes()
@@ -103,7 +104,7 @@ def _register_handlers(
     register(protocol.GET_REPORT, create_report)
     register(protocol.GET_CPU_USAGE, lambda *_: supervisor.get_cpu_usage())
     register(protocol.SELECT_DEAD_WRITERS, lambda ids, _: supervisor.select_dead_writers(ids))
-    register(protocol.STOP_CLIENTS, lambda *_: supervisor.retire(load_names))
+    register(protocol.STOP_CLIENTS, lambda *_: supervisor.retire(client_names))
     register(
         protocol.READ_INJECTIONS,
         lambda offset, _: read_injections()[offset : offset + _INJECTION_CHUNK_BYTES],
