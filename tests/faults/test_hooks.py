@@ -2,12 +2,14 @@
 
 import psutil
 import pytest
+from msgspec import structs
 
 from stamphunt.faults.commands import run_command
 from stamphunt.faults.host_config import HookName, load_host_config
 from stamphunt.faults.protocol import FaultError
-from stamphunt.faults.validation import check_faults
+from stamphunt.faults.validation import check_faults, find_capabilities
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.fault_settings import FaultGeneratorSettings
 from tests.support.faults import create_fault_spec, start_fault_rig
 from tests.support.nodes import wait_until
 
@@ -35,6 +37,7 @@ def read_calls(directory):
         ("wipe_disk", "kill wipe restart heal"),
         ("power_loss", "power_loss power_on restart heal"),
         ("partition", "partition reconnect heal"),
+        ("slow_disk", "slow_disk restore_disk heal"),
     ],
 )
 async def test_action_runs_its_hooks(tmp_path, action, expected):
@@ -158,6 +161,12 @@ def test_server_name_reaches_a_hook_as_data(tmp_path):
         ({}, "[hooks]\nkill = 'true'\nrestart = 'true'\ncheck = ['./absent']", "cannot be started"),
         ({}, "[hooks]\nrestrat = 'true'", "did you mean 'restart'"),
         ({}, "[hooks]\nkill = []", "hooks.kill"),
+        (
+            {"action": "command", "name": "upgrad"},
+            "[hooks.commands]\nupgrade = 'true'",
+            "'upgrade'",
+        ),
+        ({"action": "corrupt_disk", "damage": "fail"}, "[hooks]\ncorrupt = 'true'", "lacks 'fail'"),
         ({"nodes": [3]}, "", "has 3 server nodes"),
         ({"nodes": [], "count": 4}, "", "has 3 server nodes"),
         ({"process": "relay"}, "", 'role = "client"'),
@@ -169,3 +178,55 @@ def test_impossible_fault_is_refused(tmp_path, fault, text, expected):
     with pytest.raises(ConfigurationError, match=expected):
         config = load_host_config(tmp_path / "hooks.toml")
         check_faults(create_fault_spec(BRIEF | fault), 0, config, has_services=False)
+
+
+async def test_corruption_and_command_hooks_get_their_values(tmp_path):
+    config = write_config(
+        tmp_path,
+        "[hooks.commands]\nupgrade = 'echo upgrade >> calls-1'\n"
+        "[servers.1]\ncommands.other = 'false'\ncorrupt = 'echo $STAMPHUNT_DAMAGE "
+        "$STAMPHUNT_FILE $STAMPHUNT_OFFSET $STAMPHUNT_LENGTH >> calls-1'",
+    )
+    corruption = {"action": "corrupt_disk", "damage": "zero", "file": 3, "block": 2, "id": "first"}
+    command = {"action": "command", "name": "upgrade", "after_end_of": "first", "at": 0}
+    spec = create_fault_spec(BRIEF | corruption, BRIEF | command)
+    async with start_fault_rig(spec, tmp_path, config, False, 1) as harness:
+        event = await harness.wait_for_end(1)
+    assert (event.confirmed, event.detail) == (True, "upgrade")
+    assert read_calls(tmp_path) == f"zero {spec.layout.get_path(3)} 8192 4096 heal upgrade heal"
+
+
+def find_generated_actions(directory, text, contract, **settings):
+    (directory / "hooks.toml").write_text(text)
+    spec = create_fault_spec(fault_generator=FaultGeneratorSettings(**settings))
+    spec = structs.replace(spec, contract=structs.replace(spec.contract, **contract))
+    config = load_host_config(directory / "hooks.toml")
+    check_faults(spec, 0, config, has_services=False)
+    return [item.actions for item in find_capabilities(spec, 0, config, False).values()]
+
+
+def test_generator_uses_what_each_server_has_hooks_for_and_the_contract_allows(tmp_path):
+    text = "[hooks]\nkill = 'a'\nrestart = 'a'\n[servers.1]\nwipe = 'a'\ncorrupt = 'a'"
+    assert find_generated_actions(tmp_path, text, {}) == [("kill",)] * 3
+    contract = {"min_durable_copies": 2}
+    assert find_generated_actions(tmp_path, text, contract)[:2] == [
+        ("kill",),
+        ("kill", "wipe_disk"),
+    ]
+    contract["repairs_corruption"] = True
+    assert "corrupt_disk" in find_generated_actions(tmp_path, text, contract)[1]
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected"),
+    [
+        ({}, "needs the hooks kill, restart.*No other action"),
+        ({"actions": ["pause"]}, "needs the hooks pause, resume"),
+        ({"actions": ["wipe_disk"]}, "min_durable_copies = 1"),
+        ({"actions": ["corrupt_disk"]}, "repairs_corruption is false"),
+        ({"commands": ["upgrade"]}, "cannot carry out command"),
+    ],
+)
+def test_impossible_generator_is_refused(tmp_path, settings, expected):
+    with pytest.raises(ConfigurationError, match=expected):
+        find_generated_actions(tmp_path, "", {}, **settings)

@@ -1,6 +1,7 @@
 """Faults on the nodes that stamphunt runs, as an ordinary user."""
 
 import asyncio
+import os
 
 import pytest
 
@@ -165,3 +166,73 @@ async def test_agent_refuses_an_order_that_the_scenario_lacks(tmp_path):
         order = FaultOrder(id="9-0-0", settings=FaultSettings(action="wipe_disk"), index=0)
         with pytest.raises(RemoteError, match="not in the scenario"):
             await harness.coordinator.network.call("agent-0", RUN_FAULT, (order, FaultStatus()), 30)
+
+
+def create_replica(spec, directory):
+    """Blocks 0 to 3 of file 0 are stored on server 0, and blocks 4 to 7 are a hole."""
+    path = directory / "nodes/server-0/files" / spec.layout.get_path(0)
+    path.parent.mkdir(parents=True)
+    path.write_bytes(b"a" * 4 * 4096)
+    os.truncate(path, 8 * 4096)
+    return path
+
+
+@pytest.mark.parametrize(("damage", "expected_count"), [("flip", 2), ("zero", 2 * 4096)])
+async def test_corruption_changes_only_stored_blocks_of_its_range(tmp_path, damage, expected_count):
+    fault = {"action": "corrupt_disk", "damage": damage, "file": 0, "block": 2, "block_count": 4}
+    spec = create_fault_spec(BRIEF | fault, BRIEF | fault | {"block": 4})
+    before = (path := create_replica(spec, tmp_path)).read_bytes()
+    async with start_fault_rig(spec, tmp_path, elapsed_seconds=1) as harness:
+        assert (await harness.wait_for_end(0)).confirmed
+        assert (await harness.wait_for_end(1)).skipped
+        evidence = harness.injector.get_evidence({"load": 30})
+    offsets = [offset for offset, byte in enumerate(path.read_bytes()) if byte != before[offset]]
+    assert (len(offsets), {offset // 4096 for offset in offsets}) == (expected_count, {2, 3})
+    assert (evidence.planned_count, evidence.carried_out_count) == (2, 1)
+
+
+async def test_roll_back_reverts_the_writes_during_the_fault(tmp_path):
+    fault = {"action": "corrupt_disk", "damage": "roll_back", "file": 0, "block": 1}
+    spec = create_fault_spec(FOREVER | fault)
+    path = create_replica(spec, tmp_path)
+    async with start_fault_rig(spec, tmp_path) as harness:
+        await harness.wait_for_event(0)
+        path.write_bytes(b"b" * 3 * 4096)
+    assert path.read_bytes() == b"b" * 4096 + b"a" * 4096 + b"b" * 4096
+
+
+async def test_evidence_counts_skipped_repetitions_also_after_a_restart(tmp_path):
+    spec = create_fault_spec(BRIEF | {"every": 2})
+    async with start_fault_rig(spec, tmp_path, elapsed_seconds=20) as harness:
+        await wait_until(harness.timeline.get_events)
+        await wait_until(lambda: harness.timeline.get_events()[0].end_seconds)
+        await harness.stop_coordinator()
+        await harness.start_coordinator()
+        await harness.injector.wait_until_idle()
+        evidence = harness.injector.get_evidence({"load": 20})
+    assert (evidence.planned_count, evidence.carried_out_count) == (10, 1)
+
+
+async def test_power_loss_together_with_a_lost_client_machine_is_not_effective(tmp_path):
+    async with start_fault_rig(create_fault_spec(), tmp_path) as harness:
+        fields = {"index": 0, "planned": False, "confirmed": True, "block_writes": 9}
+        await harness.timeline.begin_event(action="power_loss", role="server", **fields)
+        assert harness.injector.get_evidence({}).effective_count == 1
+        await harness.timeline.begin_event(action="unreachable", role="client", **fields)
+        assert harness.injector.get_evidence({}).effective_count == 0
+
+
+async def test_timeline_of_several_pages_is_loaded_whole(tmp_path, monkeypatch):
+    monkeypatch.setattr("stamphunt.faults.timeline._PAGE_EVENT_COUNT", 4)
+    async with start_fault_rig(create_fault_spec(), tmp_path) as harness:
+        for _ in range(2):
+            for event in harness.timeline.get_open_events():
+                await harness.timeline.end_event(event.id)
+            for _ in range(9):
+                await harness.timeline.begin_event(
+                    action="crash", role="server", index=0, planned=False
+                )
+            expected = set(harness.timeline.get_events())
+            await harness.stop_coordinator()
+            await harness.start_coordinator()
+            assert set(harness.timeline.get_events()) == expected

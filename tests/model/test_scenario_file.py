@@ -146,6 +146,16 @@ FAULT = '[[faults]]\nat = "1s"\n'
         (FAULT + "nodes = [-1]", "faults[0].nodes = [-1]"),
         (FAULT + "nodes = [1]\ncount = 2", "conflicts with nodes"),
         (FAULT + 'role = "client"\ncount = 3', "faults[0].count = 3"),
+        (FAULT + 'action = "command"', "needs a `name`"),
+        (FAULT + 'damage = "zero"', 'needs action = "corrupt_disk"'),
+        (FAULT + 'action = "corrupt_disk"\nrole = "checker"', 'needs role = "server"'),
+        (FAULT + 'action = "corrupt_disk"\nfile = 16', "faults[0].file = 16: expected at most 15"),
+        (FAULT + 'after_end_of = "first"', "no earlier fault"),
+        (2 * (FAULT + 'id = "first"\n'), "has the same id"),
+        ("fault_generator.actions = []", "expected at least one action"),
+        ("fault_generator.max_steps = 5", "expected at most 4"),
+        ("[[randomize]]\nchoices = []", "randomize[0].choices"),
+        ("[[randomize]]\nchoices = [{}, {}, {block_size = 3}]", "choices[2]: block_size = 3"),
         (FAULT + 'process = "relay"', 'needs role = "client"'),
         (FAULT + 'direction = "inbound"', 'needs action = "partition"'),
         (FAULT + 'role = "coordinator"\nduration = "forever"', "without its coordinator"),
@@ -160,6 +170,17 @@ def test_error_names_file_key_and_value(load_text, text, expected):
         load_text(text)
     assert "szenario-ü.toml: " in str(error.value)
     assert expected in str(error.value)
+
+
+def test_consecutive_seeds_draw_every_choice_and_keep_the_other_keys(tmp_path):
+    path = tmp_path / "scenario.toml"
+    choices = "{}, {workload.file_count = 2}, {workload = {file_count = 3}}"
+    path.write_text(f"workload.client_count = 7\n[[randomize]]\nchoices = [{choices}]")
+    workloads = [load_scenario(path, get_options_type, seed).workload for seed in range(1, 31)]
+    counts = [workload.file_count for workload in workloads]
+    orders = {tuple(counts[start : start + 3]) for start in range(0, 30, 3)}
+    assert len(orders) > 1 and {tuple(sorted(order)) for order in orders} == {(2, 3, 16)}
+    assert {workload.client_count for workload in workloads} == {7}
 
 
 def test_server_indexes_are_checked_against_the_server_count(load_text):
