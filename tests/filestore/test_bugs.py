@@ -27,6 +27,7 @@ EFFECTS = {
     "refused_write_applied": (0.3, None, True),
     "late_write": (0.03, True, False),
     "reverse_heal": (0.3, True, False),
+    "dropped_overwrite": (0.2, True, False),
 }
 
 

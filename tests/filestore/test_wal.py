@@ -1,4 +1,4 @@
-from stamphunt.filestore.wal import Recovery, StoreLog
+from stamphunt.filestore.wal import RecoveredLog, StoreLog
 from stamphunt.runtime.disk import QUOTA_FILE, Disk
 
 
@@ -24,7 +24,7 @@ def damage_record(directory, payload):
 
 def test_recovery_returns_the_records_after_the_synced_number(tmp_path):
     write_two_segments(tmp_path, synced_number=2)
-    assert open_log(tmp_path)[1] == Recovery(
+    assert open_log(tmp_path)[1] == RecoveredLog(
         b"snapshot 4", [b"record 5", b"record 6"], [b"record 3", b"record 5", b"record 6"]
     )
 
@@ -32,7 +32,7 @@ def test_recovery_returns_the_records_after_the_synced_number(tmp_path):
 def test_records_after_a_torn_one_are_dropped(tmp_path):
     write_two_segments(tmp_path)
     damage_record(tmp_path, b"record 5")
-    assert open_log(tmp_path)[1] == Recovery(b"snapshot 4", [], [b"record 2", b"record 3"])
+    assert open_log(tmp_path)[1] == RecoveredLog(b"snapshot 4", [], [b"record 2", b"record 3"])
 
 
 def test_partly_overwritten_previous_segment_is_not_replayed(tmp_path):
@@ -46,4 +46,4 @@ def test_segment_is_reused_on_a_full_disk_without_its_old_records(tmp_path):
     (tmp_path / QUOTA_FILE).touch()
     log, _ = open_log(tmp_path)
     log.start_segment(b"snapshot 7", 6)
-    assert open_log(tmp_path)[1] == Recovery(b"snapshot 7", [], [])
+    assert open_log(tmp_path)[1] == RecoveredLog(b"snapshot 7", [], [])

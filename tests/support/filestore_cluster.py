@@ -58,8 +58,9 @@ class StoreCluster:
         volatile=False,
         use_proxies=False,
         chunk_size=64 * KIB,
+        **options,
     ):
-        options = {"server_count": server_count, "chunk_size": chunk_size, "bugs": bugs or {}}
+        options |= {"server_count": server_count, "chunk_size": chunk_size, "bugs": bugs or {}}
         scenario = Scenario(
             block_size=block_size,
             target=TargetSettings(options=options),

@@ -12,6 +12,7 @@ BugName = Literal[
     "refused_write_applied",
     "late_write",
     "reverse_heal",
+    "dropped_overwrite",
 ]
 
 # Per eligible block. Each gives a few dozen injections in the default scenario.
@@ -25,4 +26,5 @@ DEFAULT_PROBABILITIES: dict[str, float] = {
     "refused_write_applied": 0.1,
     "late_write": 0.008,
     "reverse_heal": 0.03,
+    "dropped_overwrite": 0.03,
 }

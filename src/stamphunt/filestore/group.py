@@ -20,8 +20,9 @@ from stamphunt.filestore.messages import (
     StoreOperation,
     Write,
 )
-from stamphunt.filestore.primary import HEARTBEAT_SECONDS, Primary, create_retry_results
+from stamphunt.filestore.primary import HEARTBEAT_SECONDS, Primary
 from stamphunt.filestore.replica_bugs import ReplicaBugs
+from stamphunt.filestore.request_queue import create_retry_results
 from stamphunt.filestore.server_context import ServerContext
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.store import MetadataUnavailableError

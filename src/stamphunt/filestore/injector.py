@@ -26,7 +26,9 @@ class Injector:
         self._layout = context.spec.layout
         self._server_index = context.index
         self._path = context.machine_directory / _LOG_DIRECTORY / f"{context.name}.jsonl"
-        self._probabilities = {bug: p for bug, p in parse_options(scenario).bugs.items() if p}
+        options = parse_options(scenario)
+        self._probabilities = {bug: p for bug, p in options.bugs.items() if p}
+        self.bug_window = options.bug_window
         self.random = random.Random(f"{scenario.seed}/{context.name}")
         self.has_bugs = bool(self._probabilities)
         self.has_client_load = False

@@ -39,6 +39,8 @@ class StoreOperation(Struct, array_like=True, gc=False):
     session_id: int
     sequence: int
     deadline: float = math.inf  # when its client times out, on the monotonic clock of its host
+    # The latest `committed_at` that the session has from the group, plus the time since it came.
+    issued_at: float = math.inf
     data: bytes = b""
 
 
@@ -47,6 +49,7 @@ class Result(Struct, array_like=True, gc=False):
     status: Status
     server_index: int = -1
     data: bytes = b""
+    committed_at: float | None = None  # of a write, on the monotonic clock of the primary
 
 
 class Trim(IntEnum):

@@ -6,17 +6,19 @@ import msgspec
 from msgspec import Meta
 
 from stamphunt.filestore.bugs import BugName
-from stamphunt.model.scenario import KIB, MIB, Fraction, Scenario, Section, Size
+from stamphunt.model.scenario import KIB, MIB, Duration, Fraction, Scenario, Section, Size
 
 
 class ReferenceOptions(Section, frozen=True, kw_only=True):
     server_count: Annotated[int, Meta(ge=3, le=1000)] = 9
-    bugs: dict[BugName, Fraction] = msgspec.field(
-        default_factory=dict
-    )  # probability per eligible block
+    # The probability per eligible block.
+    bugs: dict[BugName, Fraction] = msgspec.field(default_factory=dict)
+    bug_window: Duration = 0.5  # of stale_replica, early_ack and dropped_overwrite
     chunk_size: Size = MIB  # the unit of placement; a chunk holds at least one block
 
     def __post_init__(self) -> None:
+        if self.bug_window <= 0:
+            raise ValueError(f"bug_window={self.bug_window} must be greater than 0")
         if self.chunk_size < 4 * KIB or self.chunk_size.bit_count() != 1:
             raise ValueError(f"chunk_size={self.chunk_size} is not a power of two of 4KiB or more")
 

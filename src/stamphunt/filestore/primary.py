@@ -10,20 +10,15 @@ committed data.
 import asyncio
 import logging
 import time
-from collections import deque
 from contextlib import suppress
-from typing import NamedTuple
 
 from stamphunt.filestore.failure_detector import wait_for_event
 from stamphunt.filestore.membership import Membership
 from stamphunt.filestore.messages import (
-    MAX_PAYLOAD_BYTES,
-    MAX_READ_BYTES,
     REPLICATE,
     RESERVE,
     Change,
     Extent,
-    Kind,
     Result,
     Round,
     Status,
@@ -35,6 +30,7 @@ from stamphunt.filestore.primary_bugs import PrimaryBugs
 from stamphunt.filestore.replica_bugs import ReplicaBugs
 from stamphunt.filestore.replica_set import DeposedError, FollowerSet
 from stamphunt.filestore.replica_state import merge_fences
+from stamphunt.filestore.request_queue import QueuedOperation, RequestQueue
 from stamphunt.filestore.server_context import ServerContext
 from stamphunt.metadata.store import MetadataUnavailableError
 from stamphunt.transport.method import RpcError
@@ -45,18 +41,6 @@ HEARTBEAT_SECONDS = 2.0
 _UNAVAILABLE_WAIT_SECONDS = 0.5  # how long requests queue while the group cannot serve
 _HANDOVER_SECONDS = 1.0
 _MAX_RESERVED_COUNT = 200_000
-
-_Task = tuple[StoreOperation, Result]
-
-
-class _QueuedRequest(NamedTuple):
-    operations: list[StoreOperation]
-    results: list[Result]  # at any moment, what is true if the epoch ends
-    reply: asyncio.Future[list[Result]]
-
-
-def create_retry_results(operations: list[StoreOperation], server_index: int) -> list[Result]:
-    return [Result(operation.id, Status.RETRY, server_index) for operation in operations]
 
 
 class Primary:
@@ -77,19 +61,16 @@ class Primary:
         self._replicas = FollowerSet(
             server, self._group_index, membership, expected_peers, self._has_work.set
         )
-        self._queue: deque[_QueuedRequest] = deque()
-        self._round_requests: list[_QueuedRequest] = []
+        self._queue = RequestQueue(self._index, server.storage.files.block_size)
         self._reserved_extents: set[Extent] = set()  # on every in-sync replica
         self._replica_bugs = replica_bugs
-        self._bugs = PrimaryBugs(server.injector, server.storage.files, server.node.spec.contract)
+        self._bugs = PrimaryBugs(
+            server.injector, server.storage.files, server.node.spec.contract.heal_window
+        )
 
     def submit(self, operations: list[StoreOperation]) -> asyncio.Future[list[Result]]:
-        reply: asyncio.Future[list[Result]] = asyncio.get_running_loop().create_future()
-        self._queue.append(
-            _QueuedRequest(operations, create_retry_results(operations, self._index), reply)
-        )
         self._has_work.set()
-        return reply
+        return self._queue.add_request(operations)
 
     async def run(self) -> None:
         """Return when the epoch has ended. The local replica must be sealed for this epoch."""
@@ -112,8 +93,7 @@ class Primary:
 
     def close(self) -> None:
         """Answer the remaining requests, after `run` has ended."""
-        self._finish_requests()
-        self._reject_queue()
+        self._queue.reply_to_all()
 
     async def _run_rounds(self, follower_tasks: list[asyncio.Task[None]]) -> None:
         replicas = self._replicas
@@ -132,8 +112,11 @@ class Primary:
                 if self._should_hand_over() and now > change_time + _HANDOVER_SECONDS:
                     return
             elif now > served_time + _UNAVAILABLE_WAIT_SECONDS:
-                self._reject_queue()
-            timeout = round_time + self._bugs.get_round_interval(HEARTBEAT_SECONDS) - now
+                self._queue.reply_to_all()
+            interval = HEARTBEAT_SECONDS
+            if replicas.can_serve:
+                interval = min(interval, self._bugs.get_round_interval())
+            timeout = round_time + interval - now
             if (
                 timeout <= 0
                 or (self._queue and replicas.can_serve)
@@ -154,75 +137,62 @@ class Primary:
         if not self._replicas.can_serve:
             await self._replicate_change([], {})
             return
-        reads, writes, fences = self._take_operations()
-        outcomes = [(result, self._read_blocks(operation, result)) for operation, result in reads]
-        outcomes += ((result, Status.OK) for _, result in fences)
+        reads, writes, fences = self._queue.take_operations()
+        outcomes = [(read.result, self._read_blocks(read)) for read in reads]
+        outcomes += ((fence.result, Status.OK) for fence in fences)
         admitted = await self._admit_writes(writes)
         if admitted is not None:
-            for _, result in admitted:
-                result.status = Status.UNKNOWN
+            for write in admitted:
+                write.result.status = Status.UNKNOWN
             new_fences: dict[int, int] = {}
-            merge_fences(new_fences, ((op.session_id, op.sequence) for op, _ in fences))
+            merge_fences(
+                new_fences, ((f.operation.session_id, f.operation.sequence) for f in fences)
+            )
             admitted, data = self._bugs.select_writes(admitted)
             if await self._replicate_change(data, new_fences):
-                self._bugs.finish_round(new_fences)
+                committed_at = time.monotonic()
+                self._bugs.finish_round(new_fences, committed_at)
                 for result, status in outcomes:
                     result.status = status
-                for _, result in admitted:
-                    result.status = Status.OK
-        self._finish_requests()
+                for write in admitted:
+                    write.result.status, write.result.committed_at = Status.OK, committed_at
+            else:
+                self._bugs.abort_round()
+        self._queue.reply_to_taken()
 
-    def _take_operations(self) -> tuple[list[_Task], list[_Task], list[_Task]]:
-        """Take whole requests up to the size limits, and return their operations by kind."""
-        tasks: tuple[list[_Task], list[_Task], list[_Task]] = [], [], []
-        block_size = self._storage.files.block_size
-        read_bytes = written_bytes = 0
-        while self._queue:
-            request = self._queue[0]
-            for operation in request.operations:
-                written_bytes += len(operation.data)
-                if operation.kind is Kind.READ:
-                    read_bytes += operation.block_count * block_size
-            is_full = written_bytes > MAX_PAYLOAD_BYTES or read_bytes > MAX_READ_BYTES
-            if is_full and self._round_requests:
-                break
-            self._round_requests.append(self._queue.popleft())
-            for task in zip(request.operations, request.results, strict=True):
-                tasks[task[0].kind].append(task)
-        return tasks
-
-    def _read_blocks(self, operation: StoreOperation, result: Result) -> Status:
+    def _read_blocks(self, read: QueuedOperation) -> Status:
+        operation = read.operation
         try:
             data = self._storage.files.read_blocks(operation.address, operation.block_count)
         except OSError as error:
             logger.warning("read failed: %s", error)
             return Status.UNKNOWN
-        result.data = self._bugs.alter_read(operation.address, data)
+        read.result.data = self._bugs.alter_read(read, data)
         return Status.OK
 
-    async def _admit_writes(self, writes: list[_Task]) -> list[_Task] | None:
+    async def _admit_writes(self, writes: list[QueuedOperation]) -> list[QueuedOperation] | None:
         """Return the writes that are not fenced and have space on every in-sync replica.
 
         Returns None if such a replica has failed.
         """
         fences = self._storage.replicas[self._group_index].fences
-        unreserved: list[_Task] = []
-        for task in writes:
-            operation, result = task
+        unreserved: list[QueuedOperation] = []
+        for write in writes:
+            operation = write.operation
             if (
                 operation.session_id in fences
                 and operation.sequence <= fences[operation.session_id]
             ):
-                result.status = Status.UNKNOWN
+                write.result.status = Status.UNKNOWN
             elif (operation.address, operation.block_count) not in self._reserved_extents:
-                unreserved.append(task)
+                unreserved.append(write)
         if unreserved and not await self._reserve_space(unreserved):
             return None
-        return [task for task in writes if task[1].status is Status.RETRY]
+        return [write for write in writes if write.result.status is Status.RETRY]
 
-    async def _reserve_space(self, writes: list[_Task]) -> bool:
+    async def _reserve_space(self, writes: list[QueuedOperation]) -> bool:
         """Refuse the writes that do not fit. Return False if an in-sync replica has failed."""
-        extents = [(operation.address, operation.block_count) for operation, _ in writes]
+        extents = [(write.operation.address, write.operation.block_count) for write in writes]
         request = self._group_index, extents
         replies = {f.index: f.call(RESERVE, request) for f in self._replicas.in_sync_followers}
         failures = {self._index: set(self._storage.files.find_unreservable(extents))}
@@ -236,10 +206,9 @@ class Primary:
             self._reserved_extents.clear()
         self._reserved_extents.update(e for i, e in enumerate(extents) if i not in refused)
         for position in sorted(refused):
-            operation, result = writes[position]
-            result.status = Status.REFUSED
+            writes[position].result.status = Status.REFUSED
             servers = [index for index, failed in failures.items() if position not in failed]
-            self._bugs.observe_refusal(operation, servers)
+            self._bugs.observe_refusal(writes[position].operation, servers)
         return True
 
     async def _replicate_change(self, writes: list[Write], fences: dict[int, int]) -> bool:
@@ -274,14 +243,3 @@ class Primary:
                 follower.connection.close()
                 is_committed &= not replicas.is_member(follower)
         return is_committed
-
-    def _finish_requests(self) -> None:
-        for _, results, reply in self._round_requests:
-            if not reply.done():
-                reply.set_result(results)
-        self._round_requests.clear()
-
-    def _reject_queue(self) -> None:
-        self._round_requests += self._queue
-        self._queue.clear()
-        self._finish_requests()

@@ -2,11 +2,13 @@
 
 import asyncio
 import itertools
+import math
 import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec import Struct
 
 from stamphunt.filestore.client import GatewayClient
 from stamphunt.filestore.messages import Kind, Result, Status, StoreOperation
@@ -32,6 +34,16 @@ class _Submission:
     piece_counts: list[int]  # per request: its operations without a result
 
 
+class _Piece(Struct, gc=False):
+    """The part of a request that one operation covers."""
+
+    submission: _Submission
+    request_index: int
+    group_index: int
+    start: int  # its first block in the batch
+    block_count: int
+
+
 class ReferenceSession:
     max_outstanding_requests = 4096
 
@@ -50,8 +62,9 @@ class ReferenceSession:
         self.session_id = session_id
         self._client = GatewayClient(network, f"gateway-{host_index}", self._apply_results)
         self._ids = itertools.count()
-        # By operation ID: submission, request index, first block in the batch, block count.
-        self._pieces: dict[int, tuple[_Submission, int, int, int]] = {}
+        self._pieces: dict[int, _Piece] = {}  # by operation ID
+        # By group index: the latest `committed_at`, minus the local time of its arrival.
+        self._clock_offsets: dict[int, float] = {}
         self._fences: dict[int, asyncio.Future[bool]] = {}
 
     async def connect(self) -> None:
@@ -66,24 +79,26 @@ class ReferenceSession:
             batch.addresses.tolist(), batch.is_write.tolist(), batch.sequences.tolist(), strict=True
         )
         operations = []
-        deadline = time.monotonic() + self._timeout
+        now = time.monotonic()
         for index, (first_address, is_write, sequence) in enumerate(requests):
             start = offsets[index]
             for address, count in topology.split_extent(first_address, offsets[index + 1] - start):
+                group_index = topology.get_group_index(address)
                 operation = StoreOperation(
                     next(self._ids),
-                    topology.get_group_index(address),
+                    group_index,
                     Kind.WRITE if is_write else Kind.READ,
                     address,
                     count,
                     self.session_id,
                     sequence,
-                    deadline,
+                    now + self._timeout,
+                    now + self._clock_offsets.get(group_index, math.inf),
                 )
                 if is_write:
                     operation.data = bytes(submission.buffer[start * size : (start + count) * size])
                 operations.append(operation)
-                self._pieces[operation.id] = submission, index, start, count
+                self._pieces[operation.id] = _Piece(submission, index, group_index, start, count)
                 piece_counts[index] += 1
                 start += count
         self._client.submit(operations)
@@ -113,12 +128,16 @@ class ReferenceSession:
 
     def _apply_results(self, results: list[Result]) -> None:
         completed: dict[_Submission, list[int]] = {}
+        now = time.monotonic()
         for result in results:
             piece = self._pieces.pop(result.id, None)
             if piece is None:
                 self._fences.pop(result.id).set_result(result.status is Status.OK)
                 continue
-            submission, index, start, count = piece
+            if result.committed_at is not None:
+                self._clock_offsets[piece.group_index] = result.committed_at - now
+            submission, index = piece.submission, piece.request_index
+            start, count = piece.start, piece.block_count
             submission.batch.statuses[start : start + count] = _BLOCK_STATUSES[result.status]
             if result.data:
                 offset = start * self._block_size
