@@ -1,8 +1,12 @@
 import errno
+import threading
 
 import pytest
 
 from stamphunt.runtime.disk import QUOTA_FILE, Disk
+from stamphunt.runtime.disk_faults import fail_range, lose_power, set_sync_delay, stall_syncs
+
+OLD, NEW = b"o" * 512, b"n" * 512
 
 
 def test_quota_refuses_new_space_and_allows_overwrites(tmp_path):
@@ -22,12 +26,108 @@ def test_quota_refuses_new_space_and_allows_overwrites(tmp_path):
     file.allocate(4096, 4096)
 
 
-def test_volatile_file_loses_only_unsynced_writes(tmp_path):
-    file = Disk(tmp_path, volatile=True).open_file(tmp_path / "data", create=True)
-    file.write(0, b"synced")
+def collect_outcomes(tmp_path, change_disk):
+    """Return each state of the files that a power loss after `change_disk` leaves."""
+    outcomes = []
+    for seed in range(60):
+        directory = tmp_path / str(seed)
+        disk = Disk(directory, volatile=True)
+        disk.create_directory(directory / "d")
+        disk.sync_directory(directory)
+        change_disk(disk, directory / "d")
+        lose_power(directory, seed)
+        outcome = {path.name: path.read_bytes() for path in directory.glob("d/*")}
+        if outcome not in outcomes:
+            outcomes.append(outcome)
+    return outcomes
+
+
+def create_synced_file(disk, path, content):
+    file = disk.open_file(path, create=True)
+    file.write(0, content)
     file.sync()
-    file.write(4, b"XY")
-    file.write(8, b"tail")
-    assert file.read(2, 100) == b"ncXY\0\0tail"
-    file.close()
-    assert (tmp_path / "data").read_bytes() == b"synced"
+    disk.sync_directory(path.parent)
+    return file
+
+
+def test_power_loss_tears_unsynced_writes_by_sector(tmp_path):
+    def overwrite(disk, directory):
+        create_synced_file(disk, directory / "a", OLD * 3).write(512, NEW * 2)
+        assert (directory / "a").read_bytes() == OLD + NEW * 2
+
+    contents = {outcome["a"] for outcome in collect_outcomes(tmp_path, overwrite)}
+    assert contents == {OLD + second + third for second in (OLD, NEW) for third in (OLD, NEW)}
+
+
+def test_power_loss_reverts_the_size_and_the_data_of_an_append_independently(tmp_path):
+    def append(disk, directory):
+        create_synced_file(disk, directory / "a", OLD).write(512, NEW)
+
+    contents = {outcome["a"] for outcome in collect_outcomes(tmp_path, append)}
+    assert contents == {OLD, OLD + NEW, OLD + bytes(512)}
+
+
+@pytest.mark.parametrize("method", ["truncate", "punch_hole"])
+def test_power_loss_restores_data_that_was_cut_off_without_a_sync(tmp_path, method):
+    def cut_off(disk, directory):
+        file = create_synced_file(disk, directory / "a", OLD * 2)
+        file.truncate(512) if method == "truncate" else file.punch_hole(512, 512)
+
+    contents = {outcome["a"] for outcome in collect_outcomes(tmp_path, cut_off)}
+    assert contents == {OLD * 2, OLD + bytes(512)} | ({OLD} if method == "truncate" else set())
+
+
+def test_power_loss_reverts_a_suffix_of_the_directory_changes(tmp_path):
+    def replace_and_remove(disk, directory):
+        create_synced_file(disk, directory / "a", OLD)
+        create_synced_file(disk, directory / "b", NEW)
+        disk.rename_file(directory / "b", directory / "a")
+        disk.remove_file(directory / "a")
+
+    outcomes = collect_outcomes(tmp_path, replace_and_remove)
+    assert sorted(outcomes, key=len) == [{}, {"a": NEW}, {"a": OLD, "b": NEW}]
+
+
+def test_sync_covers_the_changes_of_a_killed_process(tmp_path):
+    def restart_and_sync(disk, directory):
+        create_synced_file(disk, directory / "a", OLD).write(0, NEW)
+        disk.rename_file(directory / "a", directory / "b")
+        restarted = Disk(disk.directory, volatile=True)
+        restarted.open_file(directory / "b").sync()
+        restarted.sync_directory(directory)
+
+    assert collect_outcomes(tmp_path, restart_and_sync) == [{"b": NEW}]
+
+
+def test_stalled_sync_covers_only_earlier_writes(tmp_path, monkeypatch):
+    def write_during_sync(disk, directory):
+        file = create_synced_file(disk, directory / "a", OLD * 2)
+        file.write(0, NEW)
+        monkeypatch.setattr(disk, "wait_for_sync_delay", lambda: file.write(512, NEW))
+        file.sync()
+
+    contents = {outcome["a"] for outcome in collect_outcomes(tmp_path, write_during_sync)}
+    assert contents == {NEW + OLD, NEW + NEW}
+
+
+def test_sync_waits_until_its_delay_ends(tmp_path):
+    file = Disk(tmp_path).open_file(tmp_path / "data", create=True)
+    stall_syncs(tmp_path)
+    thread = threading.Thread(target=file.sync)
+    thread.start()
+    thread.join(0.2)
+    assert thread.is_alive()
+    set_sync_delay(tmp_path, 0.01)
+    thread.join()
+
+
+def test_failed_sector_is_unreadable_until_it_is_written(tmp_path):
+    disk = Disk(tmp_path)
+    file = create_synced_file(disk, tmp_path / "data", OLD * 3)
+    fail_range(tmp_path / "data", 600, 1)
+    assert file.read(0, 512) == file.read(1024, 512) == OLD
+    with pytest.raises(OSError) as error:
+        file.read(0, 1024)
+    assert error.value.errno == errno.EIO
+    file.write(512, NEW)
+    assert file.read(0, 2048) == OLD + NEW + OLD

@@ -17,6 +17,7 @@ from stamphunt.model.layout import split_address
 from stamphunt.model.run import Endpoint
 from stamphunt.model.scenario import KIB, Scenario, TargetSettings, WorkloadSettings
 from stamphunt.runtime.disk import QUOTA_FILE
+from stamphunt.runtime.disk_faults import lose_power, stall_syncs
 from stamphunt.targets.protocol import BlockStatus, IoBatch, allocate_buffer
 from stamphunt.targets.reference import ReferenceTarget
 from tests.support.nodes import (
@@ -112,9 +113,13 @@ class StoreCluster:
 
     def kill(self, name):
         process = self.processes.pop(name)
+        if self._volatile:
+            stall_syncs(self.directory / name)
         process.kill()
         process.join()
         assert process.exitcode == -signal.SIGKILL, f"{name} had crashed"
+        if self._volatile:
+            lose_power(self.directory / name, process.pid)
 
     def wipe(self, name):
         shutil.rmtree(self.directory / name, ignore_errors=True)

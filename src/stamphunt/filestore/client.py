@@ -88,7 +88,8 @@ class GatewayClient:
         finally:
             self._connect_task = None
             unsent, self._unsent = self._unsent, []
-            self._on_results([Result(operation.id, Status.UNKNOWN) for operation in unsent])
+            if unsent:
+                self._on_results([Result(operation.id, Status.UNKNOWN) for operation in unsent])
 
     def _receive_results(self, results: list[Result]) -> None:
         self._sent_ids.difference_update([result.id for result in results])

@@ -9,7 +9,7 @@ import numpy as np
 from stamphunt.filestore.messages import Extent, Write
 from stamphunt.filestore.topology import GroupTopology
 from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT, make_address
-from stamphunt.runtime.disk import Disk, File, sync_directory
+from stamphunt.runtime.disk import Disk, File
 
 FILES_DIRECTORY = "files"
 NO_SPACE_ERRORS = errno.ENOSPC, errno.EDQUOT
@@ -33,14 +33,14 @@ class DataFiles:
     def create_files(self) -> None:
         """Durably create each file of which the server holds a chunk, at its full size."""
         directory = self._root / self._layout.directory
-        directory.mkdir(parents=True, exist_ok=True)
+        self._disk.create_directory(directory)
         for file_index in self._file_indexes:
             file = self._get_file(file_index, create=True)
-            os.ftruncate(file.descriptor, self._layout.file_size)
+            file.truncate(self._layout.file_size)
         for file in self._files.values():
             file.sync()
         for path in directory, self._root, self._disk.directory:
-            sync_directory(path)
+            self._disk.sync_directory(path)
 
     def read_blocks(self, address: int, block_count: int) -> bytes:
         length = block_count * self.block_size
@@ -90,10 +90,6 @@ class DataFiles:
             edges = np.flatnonzero(np.diff(differs, prepend=False, append=False)).tolist()
             for start, end in zip(edges[::2], edges[1::2], strict=True):
                 yield address + start, data[start * size : end * size]
-
-    def write_back(self) -> None:
-        for file in self._unsynced_files:
-            file.write_back()
 
     def take_unsynced_files(self) -> set[File]:
         files, self._unsynced_files = self._unsynced_files, set()

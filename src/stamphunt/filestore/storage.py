@@ -24,7 +24,6 @@ from stamphunt.runtime.disk import Disk, File
 logger = logging.getLogger(__name__)
 
 _SYNC_CHECK_SECONDS = 0.25
-_WRITE_BACK_SECONDS = 0.25
 _ENCODED_EXTENT_BYTES = 12
 _MAX_SNAPSHOT_BYTES = 4 * MIB
 _SEGMENT_SECONDS = 4
@@ -56,13 +55,11 @@ class Storage:
         self, disk: Disk, topology: GroupTopology, group_indexes: list[int], segment_bytes: int
     ) -> None:
         self._wal = StoreLog(disk, segment_bytes)
-        self._is_volatile = disk.volatile
         snapshot_bytes = min(segment_bytes // 4, _MAX_SNAPSHOT_BYTES)
         self._max_dirty_count = snapshot_bytes // _ENCODED_EXTENT_BYTES // len(group_indexes)
         self._queue: deque[tuple[Change | None, bytes, asyncio.Future[None]]] = deque()
         self._has_queued = asyncio.Event()
         self._has_unsynced = asyncio.Event()
-        self._has_buffered = asyncio.Event()
         self._has_new_segment = asyncio.Event()
         self._sync_lock = asyncio.Lock()
         self._applied_number = 0
@@ -88,8 +85,6 @@ class Storage:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._run_commits())
             tasks.create_task(self._run_syncs())
-            if self._is_volatile:
-                tasks.create_task(self._run_write_backs())
 
     def commit_change(self, change: Change) -> asyncio.Future[None] | None:
         """Return a future that resolves once the change is durable and applied, or None if it is.
@@ -156,7 +151,6 @@ class Storage:
                 if change is not None:
                     self._apply_change(change)
                     self._has_unsynced.set()
-                    self._has_buffered.set()
                 if not future.done():
                     future.set_result(None)
             self._applied_number = self._wal.last_number
@@ -189,14 +183,6 @@ class Storage:
         state = self.replicas[change.group_index]
         state.apply_change(change, self.files.block_size, self._max_dirty_count)
 
-    async def _run_write_backs(self) -> None:
-        """Update the replica files of a volatile disk, however long their syncs take."""
-        while True:
-            await self._has_buffered.wait()
-            await asyncio.sleep(_WRITE_BACK_SECONDS)
-            self._has_buffered.clear()
-            self.files.write_back()
-
     async def _run_syncs(self) -> None:
         """Sync the data files after a segment switch and when idle."""
         while True:
@@ -223,7 +209,6 @@ class Storage:
                 return
             applied_number = self._applied_number
             try:
-                self.files.write_back()  # no file waits for the sync of another
                 await asyncio.to_thread(_sync_files, self.files.take_unsynced_files())
             except OSError as error:
                 # The kernel reports a failed writeback once, so a later sync would prove nothing.

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import xxhash
 
-from stamphunt.runtime.disk import Disk, File, sync_directory
+from stamphunt.runtime.disk import Disk, File
 
 _SEGMENT_HEADER = struct.Struct("<8sQ")  # magic with the format version, salt
 _MAGIC = b"SHFSWAL1"
@@ -57,7 +57,7 @@ class StoreLog:
             for file in self._files:
                 file.allocate(0, self._segment_bytes)
                 file.sync()
-            sync_directory(self._disk.directory)
+            self._disk.sync_directory(self._disk.directory)
             return None
         if previous and previous[-1].number + 1 != current[0].number:
             # Its reuse had begun, so its effects are synced. Replaying a prefix would undo some.

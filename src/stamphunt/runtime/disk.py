@@ -1,19 +1,37 @@
-"""File access for our own nodes, with the two disk faults that work without root.
+"""File access for our own nodes, subject to the faults of `disk_faults`, which need no root.
 
 * Quota: while the file QUOTA_FILE exists in the data directory, the node's quota is the space that
   it already uses. Creating a file, or allocating a range that has a hole, raises ENOSPC.
-* Volatile mode: writes stay in process memory until `sync` or `write_back`, so SIGKILL acts as a
-  power loss.
+* Delay: each sync first waits for the seconds in the file SYNC_DELAY_FILE.
+* Failed sectors: a read of a sector that is filled with FAILED_SECTOR_MARKER raises EIO.
+* Power loss: a volatile disk records how to undo each change until the change is synced. All
+  changes of its files and of their directories must go through `Disk` and `File`.
 
 All methods block, and may be called from several threads.
 """
 
+import ctypes
 import errno
 import os
 import threading
+import time
+from collections import Counter
+from contextlib import AbstractContextManager, nullcontext, suppress
 from pathlib import Path
 
+from stamphunt.runtime.undo_data import DataUndoLog
+from stamphunt.runtime.undo_names import NameAction, NameUndoLog
+
 QUOTA_FILE = "stamphunt-filler-quota"
+SYNC_DELAY_FILE = "stamphunt-sync-delay"
+DATA_UNDO_DIRECTORY = "stamphunt-unsynced-data"
+NAME_UNDO_DIRECTORY = "stamphunt-unsynced-names"
+FAILED_SECTOR_MARKER = b"<stamphunt: this sector has failed, 5d41c7e09b3a8f62e1d04a97c3>\n"
+
+_DELAY_POLL_SECONDS = 0.05
+_PUNCH_HOLE = 0x03  # fallocate(2): FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
+_fallocate = ctypes.CDLL(None, use_errno=True).fallocate
+_fallocate.argtypes = ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64
 
 
 class File:
@@ -34,15 +52,24 @@ class File:
             count = os.pwrite(self.descriptor, view, offset)
             view, offset = view[count:], offset + count
 
+    def truncate(self, size: int) -> None:
+        os.ftruncate(self.descriptor, size)
+
+    def punch_hole(self, offset: int, length: int) -> None:
+        """Free the range, which then reads as zeros. The size stays."""
+        if _fallocate(self.descriptor, _PUNCH_HOLE, offset, length):
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+
     def read(self, offset: int, length: int) -> bytes:
         """Return fewer than `length` bytes only at the end of the file."""
-        return os.pread(self.descriptor, length, offset)
-
-    def write_back(self) -> None:
-        """Make every earlier write visible to other processes, without waiting for the disk."""
+        data = os.pread(self.descriptor, length, offset)
+        if FAILED_SECTOR_MARKER in data:
+            raise OSError(errno.EIO, f"a sector in {length} bytes at offset {offset} has failed")
+        return data
 
     def sync(self) -> None:
-        """Make every write that returned before this call durable."""
+        """Make every write that returned before this call durable, and the size."""
+        self._disk.wait_for_sync_delay()
         os.fdatasync(self.descriptor)
 
     def get_size(self) -> int:
@@ -57,40 +84,41 @@ class File:
 
 
 class VolatileFile(File):
-    """Closing it discards its unsynced writes."""
-
     def __init__(self, disk: "Disk", descriptor: int) -> None:
         super().__init__(disk, descriptor)
-        self._unsynced: list[tuple[int, bytes]] = []
-        self._lock = threading.Lock()
+        self._inode = os.fstat(descriptor).st_ino
+        self._undo_log = disk.acquire_undo_log(self._inode)
+
+    def allocate(self, offset: int, length: int) -> None:
+        with self._undo_log.lock:
+            self._undo_log.save_range(self.descriptor, 0, 0)
+            super().allocate(offset, length)
 
     def write(self, offset: int, data: bytes | bytearray | memoryview) -> None:
-        with self._lock:
-            self._unsynced.append((offset, bytes(data)))
+        with self._undo_log.lock:
+            self._undo_log.save_range(self.descriptor, offset, memoryview(data).nbytes)
+            super().write(offset, data)
 
-    def read(self, offset: int, length: int) -> bytes:
-        with self._lock:
-            result = bytearray(super().read(offset, length))
-            for write_offset, data in self._unsynced:
-                start, end = (
-                    max(offset, write_offset),
-                    min(offset + length, write_offset + len(data)),
-                )
-                if start < end:
-                    result.extend(bytes(max(0, end - offset - len(result))))
-                    part = data[start - write_offset : end - write_offset]
-                    result[start - offset : end - offset] = part
-            return bytes(result)
+    def truncate(self, size: int) -> None:
+        with self._undo_log.lock:
+            self._undo_log.save_allocated_ranges(self.descriptor, size, self.get_size())
+            super().truncate(size)
 
-    def write_back(self) -> None:
-        with self._lock:
-            for offset, data in self._unsynced:
-                super().write(offset, data)
-            self._unsynced.clear()
+    def punch_hole(self, offset: int, length: int) -> None:
+        with self._undo_log.lock:
+            self._undo_log.save_allocated_ranges(self.descriptor, offset, offset + length)
+            super().punch_hole(offset, length)
 
     def sync(self) -> None:
-        self.write_back()
+        with self._undo_log.lock:
+            obsolete_paths = self._undo_log.begin_sync(self.descriptor)
         super().sync()
+        with self._undo_log.lock:
+            self._undo_log.finish_sync(obsolete_paths)
+
+    def close(self) -> None:
+        self._disk.release_undo_log(self._inode)
+        super().close()
 
 
 class Disk:
@@ -98,16 +126,91 @@ class Disk:
         self.directory = directory
         self.volatile = volatile
         self._quota_path = str(directory / QUOTA_FILE)
+        self._sync_delay_path = str(directory / SYNC_DELAY_FILE)
+        self._name_log = NameUndoLog(directory, directory / NAME_UNDO_DIRECTORY)
+        self._data_logs: dict[int, DataUndoLog] = {}  # by inode
+        self._open_counts: Counter[int] = Counter()  # by inode
+        self._lock = threading.Lock()
 
     def is_over_quota(self) -> bool:
         return os.access(self._quota_path, os.F_OK)
 
+    def wait_for_sync_delay(self) -> None:
+        started_at = time.monotonic()
+        while os.access(self._sync_delay_path, os.F_OK):
+            try:
+                delay = float(Path(self._sync_delay_path).read_bytes())
+            except (FileNotFoundError, ValueError):  # a power loss can leave the file empty
+                return
+            if (remaining := started_at + delay - time.monotonic()) <= 0:
+                return
+            time.sleep(min(remaining, _DELAY_POLL_SECONDS))
+
     def open_file(self, path: Path, create: bool = False) -> File:
         """Open `path` for reading and writing. Call `sync_directory` to make a creation durable."""
-        if create and self.is_over_quota() and not path.exists():
-            raise _create_quota_error(self)
-        descriptor = os.open(path, os.O_RDWR | (os.O_CREAT if create else 0), 0o644)
+        if create and not path.exists():
+            if self.is_over_quota():
+                raise _create_quota_error(self)
+            descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o644)
+        else:
+            descriptor = os.open(path, os.O_RDWR)
         return (VolatileFile if self.volatile else File)(self, descriptor)
+
+    def rename_file(self, path: Path, new_path: Path) -> None:
+        """Rename `path`, and replace `new_path` if it exists."""
+        with self._record_change("rename", new_path, path):
+            path.replace(new_path)
+
+    def remove_file(self, path: Path) -> None:
+        """Remove `path` if it exists."""
+        with suppress(FileNotFoundError), self._record_change("remove", path):
+            path.unlink()
+
+    def create_directory(self, path: Path) -> None:
+        """Create `path` and its parents, as far as they are missing."""
+        if not path.is_dir():
+            if path == self.directory:
+                path.mkdir(parents=True, exist_ok=True)
+                return
+            self.create_directory(path.parent)
+            with suppress(FileExistsError), self._record_change("create_directory", path):
+                path.mkdir()
+
+    def remove_directory(self, path: Path) -> None:
+        """Remove `path` with its content, if it exists."""
+        with suppress(FileNotFoundError):
+            for child in list(path.iterdir()):
+                (self.remove_directory if child.is_dir() else self.remove_file)(child)
+            with self._record_change("remove_directory", path):
+                path.rmdir()
+
+    def sync_directory(self, path: Path) -> None:
+        """Make the creations, renames and removals in the directory `path` durable."""
+        self.wait_for_sync_delay()
+        with self._name_log.commit_changes(path) if self.volatile else nullcontext():
+            sync_directory(path)
+
+    def acquire_undo_log(self, inode: int) -> DataUndoLog:
+        with self._lock:
+            self._open_counts[inode] += 1
+            if inode not in self._data_logs:
+                directory = self.directory / DATA_UNDO_DIRECTORY / str(inode)
+                self._data_logs[inode] = DataUndoLog(directory)
+            return self._data_logs[inode]
+
+    def release_undo_log(self, inode: int) -> None:
+        with self._lock:
+            self._open_counts[inode] -= 1
+            if not self._open_counts[inode]:
+                del self._open_counts[inode]
+                self._data_logs.pop(inode).close()
+
+    def _record_change(
+        self, action: NameAction, path: Path, old_path: Path | None = None
+    ) -> AbstractContextManager[None]:
+        if not self.volatile:
+            return nullcontext()
+        return self._name_log.record_change(action, path, old_path)
 
 
 def sync_directory(directory: Path) -> None:
