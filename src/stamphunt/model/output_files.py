@@ -7,6 +7,7 @@ STATUS_FILE = "status.json"
 VERDICT_FILE = "verdict.json"
 EVIDENCE_FILE = "evidence.json"
 FINISH_REQUEST_FILE = "finish-requested"
+RETIRED_FILE = "retired"  # says why the run's history no longer describes the store
 RESERVE_FILE = ".reserve"
 STATE_VERSION_FILE = "coordinator.version"
 FINDINGS_FILE = "findings.jsonl"

@@ -46,6 +46,7 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     label: str = ""  # names the release under test
     # What the earlier runs of a campaign covered, so that this run prefers other fault sequences.
     earlier_coverage: FaultCoverage = field(default_factory=FaultCoverage)
+    continuation_index: int = 0  # the number of earlier runs on the same files and history
 
     def get_node_count(self, role: Role) -> int:
         return {
