@@ -30,10 +30,12 @@ def describe_explanation(explanation: BlockExplanation) -> list[str]:
         *(note for note, applies in notes.items() if applies),
         "",
     ]
+    if not explanation.operations and explanation.history_lost:
+        return [*lines, "The remaining history has no operation on this block."]
     if not explanation.operations:
         return [*lines, "No client has written or read this block since the prefill began."]
     return [
         *lines,
-        "Latest operations, as [begin, end] journal positions; 7:41 is request 41 of writer 7:",
+        "Latest operations, as [begin, end] positions; 7:41 is request 41 of writer 7:",
         *(f"  {line}" for line in list_operations(explanation.operations)),
     ]

@@ -6,7 +6,7 @@ from typing import TypeVar
 from msgspec import DecodeError, Struct, json
 
 from stamphunt.model.errors import ConfigurationError
-from stamphunt.model.run import FORMAT_VERSION
+from stamphunt.model.run import HISTORY_FORMAT_VERSION
 
 T = TypeVar("T")
 
@@ -19,9 +19,10 @@ def read_json(path: Path, value_type: type[T]) -> T:
     try:
         data = path.read_bytes()
         version = json.decode(data, type=_Versioned).format_version
-        if version > FORMAT_VERSION:
+        if version > HISTORY_FORMAT_VERSION:
             raise ConfigurationError(
-                f"{path} has format_version {version}; this release reads up to {FORMAT_VERSION}"
+                f"{path} has format_version {version}; "
+                f"this release reads up to {HISTORY_FORMAT_VERSION}"
             )
         return json.decode(data, type=value_type)
     except OSError as error:
