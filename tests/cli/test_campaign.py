@@ -65,7 +65,9 @@ def test_invalid_options_create_nothing(tmp_path, arguments, message):
 
 
 def test_configuration_error_of_a_run_ends_the_campaign(tmp_path):
-    result = run_stamphunt("campaign", "quick", "--host-config", "absent.toml", exit_code=2, cwd=tmp_path)
+    result = run_stamphunt(
+        "campaign", "quick", "--host-config", "absent.toml", exit_code=2, cwd=tmp_path
+    )
     assert "error: seed 1: " in result.stderr and "absent.toml" in result.stderr
     assert "seed 2" not in result.stderr
 
@@ -77,7 +79,9 @@ def test_stopped_campaign_continues_without_repeating_a_run(tmp_path, signal_num
     scenario = write_scenario(tmp_path, duration="6s", fault_generator={})
     with subprocess.Popen([*COMMAND, *arguments, scenario, "--seeds", "3,7"]) as process:
         try:
-            wait_until(lambda: read_json(directory / "seed-7/status.json").get("phase") == "heal_window")
+            wait_until(
+                lambda: read_json(directory / "seed-7/status.json").get("phase") == "heal_window"
+            )
         finally:
             process.send_signal(signal_number)
     assert read_json(directory / "campaign.json")["verdict"] == "pending"
@@ -86,11 +90,16 @@ def test_stopped_campaign_continues_without_repeating_a_run(tmp_path, signal_num
     campaign = json.loads(run_stamphunt(*arguments, "--resume", "--json").stdout)
     assert campaign == read_json(directory / "campaign.json")
     assert [(run["seed"], run["verdict"]) for run in campaign["runs"]] == [(3, "pass"), (7, "pass")]
-    verdicts = [read_json(directory / run["directory"] / "verdict.json") for run in campaign["runs"]]
-    assert [int(item["run_id"], 16) for item in verdicts] == [spec["layout"]["run_id"] for spec in (first, second)]
+    verdicts = [
+        read_json(directory / run["directory"] / "verdict.json") for run in campaign["runs"]
+    ]
+    assert [int(item["run_id"], 16) for item in verdicts] == [
+        spec["layout"]["run_id"] for spec in (first, second)
+    ]
     assert second["earlier_coverage"] == verdicts[0]["fault_coverage"]
     *parts, total = (
-        sum(cell["count"] for cell in item["fault_coverage"]["transitions"]) for item in (*verdicts, campaign)
+        sum(cell["count"] for cell in item["fault_coverage"]["transitions"])
+        for item in (*verdicts, campaign)
     )
     assert total == sum(parts) and all(parts)
     assert ElementTree.parse(directory / "junit.xml").getroot().get("tests") == "3"
@@ -108,7 +117,9 @@ def test_releases_are_compared_by_their_campaigns(tmp_path):
     assert "&lt;b&gt;2.0" in (new / "report.html").read_text()
     assert ElementTree.parse(new / "junit.xml").getroot().get("failures") == "2"
 
-    before, after = json.loads(run_stamphunt("compare", old, new / "seed-1", "--json").stdout)["results"]
+    before, after = json.loads(run_stamphunt("compare", old, new / "seed-1", "--json").stdout)[
+        "results"
+    ]
     assert (before["label"], before["verdict"], before["findings"]) == ("1.0", "pass", [])
     assert before["heal_max_seconds"] > 0 and before["write_latency_p50_ms"] > 0
     finding_count = read_json(new / "seed-1/verdict.json")["finding_count"]
