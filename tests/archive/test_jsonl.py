@@ -1,13 +1,20 @@
+import io
 import json
+import subprocess
+import sys
 
+import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from stamphunt.archive import jsonl_parser as parser
+from stamphunt.archive import export_kernels
+from stamphunt.archive import jsonl_events as columns
 from stamphunt.archive.jsonl import check_history_file
 from stamphunt.archive.jsonl_reader import MAX_LINE_BYTES, EventReader
+from stamphunt.model.content import END_OF_FILE, FILE_NOT_FOUND
 from stamphunt.model.errors import ConfigurationError
+from tests.support.judge_histories import LAYOUT
 
 
 def make_event(kind, function, process, value, file="f0", block=12):
@@ -127,6 +134,7 @@ CLEAN = encode_events(STALE_HISTORY, ensure_ascii=False)
         CLEAN.replace(b"\n", b"\r\n"),
         b"\xef\xbb\xbf" + CLEAN,
         CLEAN.rstrip(),
+        CLEAN.replace(b"null", b"[12, null]"),
         CLEAN + b"\n \t\r\n\n",
         encode_events(STALE_HISTORY, sort_keys=True, separators=(" ,\t", " : ")),
         encode_events(STALE_HISTORY[:3]) + encode_events(STALE_HISTORY[3:], ensure_ascii=False),
@@ -158,7 +166,11 @@ WRITE_LINE = encode_events(make_write(1)[:1])
         (CLEAN.decode().encode("utf-16-le"), "line 1: the file is UTF-16"),
         (b"\n" + WRITE_LINE.replace(b"f0", b"\xe9"), "line 2: byte 0xe9 is not valid UTF-8"),
         (b"\n\n" + b" " * 2 * MAX_LINE_BYTES, "line 3: the line is longer than"),
-        (WRITE_LINE.replace(b"{", b'{"a":' + b"[" * 70 + b"]" * 70 + b","), "nested deeper"),
+        (
+            WRITE_LINE.replace(b"{", b'{"a":' + b"[" * 99_999 + b"]" * 99_999 + b","),
+            "line 1: invalid JSON",
+        ),
+        ([make_read(0)[1] | {"defect": "bent"}], 'key "defect" is "bent"; expected one of torn'),
         ([make_event("okay", "read", 1, 0)], 'key "type" is "okay"'),
         ([make_event("invoke", "cas", 1, 0)], 'key "f" is "cas"'),
         ([make_event("invoke", "read", True, 0)], 'key "process" is true'),
@@ -204,38 +216,45 @@ JSON_VALUES = st.recursive(
 )
 
 
-def parse_file(path, content):
-    path.write_bytes(content)
-    reader = EventReader(path)
-    return reader, [row for events in reader.read_events() for row in events.tolist()]
-
-
 @settings(max_examples=300, deadline=None, derandomize=True, database=None)
 @given(process=TOKENS, value=TOKENS, extra=JSON_VALUES)
-def test_tokens_equal_the_json_values(tmp_path_factory, process, value, extra):
+def test_tokens_equal_the_json_values(process, value, extra):
     event = {"extra": extra} | make_event("ok", "read", process, value)
     content = encode_events([event]) + encode_events([event], ensure_ascii=False)
-    reader, [first, second] = parse_file(tmp_path_factory.getbasetemp() / "tokens", content)
-    assert first[: parser.LINE] == second[: parser.LINE]
-    assert reader.get_value(first[parser.PROCESS]) == process
-    assert reader.get_value(first[parser.VALUE]) == value
-    assert (first[parser.PROCESS] == first[parser.VALUE]) == (process == value)
+    reader = EventReader(io.BytesIO(content), "history")
+    first, second = next(reader.read_events()).tolist()
+    assert first[: columns.LINE] == second[: columns.LINE]
+    assert reader.tokens.get_value(first[columns.PROCESS]) == process
+    assert reader.tokens.get_value(first[columns.VALUE]) == value
+    assert (first[columns.PROCESS] == first[columns.VALUE]) == (process == value)
 
 
-def test_parser_accepts_exactly_valid_json_after_every_one_byte_edit(tmp_path):
-    extra = r'[{"a": [true, false, null], "": {}}, [], -0.5e+10, 10E2, 0, "\u00e9\n\"x"]'
-    edits = [
-        extra[:index] + text + extra[index + removed :]
-        for index in range(len(extra))
-        for text in ["", *'{}[]",:\\-.0e1u \t']
-        for removed in (0, 1)
+@pytest.mark.parametrize(
+    ("content", "kind"), [(END_OF_FILE, "wrong_size"), (FILE_NOT_FOUND, "missing_file")]
+)
+def test_exported_file_defect_keeps_its_kind(check, content, kind):
+    events = np.array([[5, 7, 12, columns.NULL], [6, 7, 12, content]])  # a read's invoke and ok
+    output = np.empty(2 * export_kernels.MAX_LINE_BYTES, np.uint8)
+    size = export_kernels.format_events(events, export_kernels.create_texts(LAYOUT), output)
+    assert [finding.kind for finding in check(output[:size].tobytes()).findings] == [kind]
+
+
+def test_nemesis_events_are_skipped_but_count_as_lines(check):
+    nemesis = [
+        {"type": "info", "f": "start-partition", "process": "nemesis", "value": value}
+        for value in (None, ["isolated", {"n1": ["n2"]}])
     ]
-    for edit in edits:
-        line = WRITE_LINE.replace(b"}", b', "extra": ' + edit.encode() + b"}")
-        try:
-            json.loads(line)
-        except ValueError:
-            with pytest.raises(ConfigurationError, match="invalid JSON"):
-                parse_file(tmp_path / "edited", line)
-        else:
-            assert len(parse_file(tmp_path / "edited", line)[1]) == 1, line
+    result = check([*make_write(1), *nemesis, *make_read(0)])
+    assert (result.operation_count, [finding.line for finding in result.findings]) == (2, [6])
+
+
+@pytest.mark.parametrize(
+    ("content", "exit_code", "text"),
+    [(CLEAN, 1, b"at line 6"), (b"\n{", 2, b"standard input, line 2: invalid JSON")],
+    ids=["valid", "invalid"],
+)
+def test_command_reads_standard_input(content, exit_code, text):
+    command = [sys.executable, "-m", "stamphunt", "check", "-"]
+    result = subprocess.run(command, input=content, capture_output=True, check=False)
+    assert result.returncode == exit_code
+    assert text in result.stdout + result.stderr

@@ -2,47 +2,58 @@
 
 import numpy as np
 
-from stamphunt.archive import byte_words, pair_map
-from stamphunt.archive.jsonl_parser import DEFECT_NAMES, NULL, TYPE_NAMES
+from stamphunt.archive import pair_map
+from stamphunt.archive.jsonl_events import FUNCTION_NAMES, NULL, TYPE_NAMES, get_defect_name
 from stamphunt.archive.pair_map import EMPTY
 from stamphunt.judge.jit import concurrent_kernel, kernel, subroutine
 from stamphunt.model.arrays import BoolArray, ByteArray, Int64Array, RecordArray
-from stamphunt.model.content import PREFILL_STAMP, SEQUENCE_BITS
+from stamphunt.model.content import (
+    END_OF_FILE,
+    FILE_NOT_FOUND,
+    PREFILL_STAMP,
+    SEQUENCE_BITS,
+    Defect,
+)
+from stamphunt.model.findings import classify_content
 from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT, Layout
 from stamphunt.model.records import RecordKind
 
 # Values of the map from (operation, address).
 OPEN_READ, OPEN_WRITE, UNKNOWN_WRITE = range(3)
 
-EVENT_COLUMN_COUNT = 4  # text of its type and function, operation, address, value
+_TEXT, _OPERATION, _ADDRESS, _VALUE = range(4)  # columns of an event
+EVENT_COLUMN_COUNT = 4
 MAX_EVENTS_PER_BLOCK = 4
-MAX_LINE_BYTES = 256  # with the bytes that are written past its end
+MAX_LINE_BYTES = 288  # with the bytes that are written past its end
 
 # Rows of the table of texts. An event's first text is `function + type`.
 _INVOKE, _OK, _FAIL, _INFO, _FENCE = range(5)
 _WRITE, _READ = 0, 5
-_FILE_TEXT, _BLOCK_TEXT, _VALUE_TEXT, _NULL_TEXT, _END_TEXT = range(10, 15)
+_FILE_TEXT, _BLOCK_TEXT, _VALUE_TEXT, _NULL_TEXT, _MISSING_FILE_TEXT = range(10, 15)
+_END_TEXT = 15  # the end of a line with a defect is `_END_TEXT + defect`
 _TEXT_ROW_BYTES = 64
-_TEXT_WORDS = 6  # of the longest text
+_TEXT_LENGTH = _TEXT_ROW_BYTES - 1  # the last column
+_POWERS_OF_TEN = 10 ** np.arange(1, 19)
 
 
 def create_texts(layout: Layout) -> ByteArray:
-    """Return the constant parts of a line. Each row starts with its length."""
+    """Return the constant parts of a line."""
     texts = [
-        *(
-            f'{{"type": "{t}", "f": "{f}", "process": '
-            for f in ("write", "read")
-            for t in TYPE_NAMES
-        ),
+        *(f'{{"type": "{t}", "f": "{f}", "process": ' for f in FUNCTION_NAMES for t in TYPE_NAMES),
         f', "file": "{layout.directory}/f',
         '", "block": ',
         ', "value": ',
         "null",
+        _format_defect(FILE_NOT_FOUND),
         "}\n",
-        *(f', "defect": "{name}"}}\n' for name in DEFECT_NAMES),
+        *(_format_defect(END_OF_FILE if item == Defect.FILE else -item) for item in Defect),
     ]
-    rows = b"".join((bytes([len(text)]) + text.encode()).ljust(_TEXT_ROW_BYTES) for text in texts)
+    rows = b"".join(text.encode().ljust(_TEXT_LENGTH) + bytes([len(text)]) for text in texts)
     return np.frombuffer(bytearray(rows), np.uint8).reshape(len(texts), -1)
+
+
+def _format_defect(content: int) -> str:
+    return f', "defect": "{get_defect_name(classify_content(content))}"}}\n'
 
 
 @kernel
@@ -68,8 +79,8 @@ def select_first_occurrences(records: RecordArray, numbers: Int64Array, mask: Bo
 def _add_event(
     events: Int64Array, count: int, text: int, operation: int, address: int, value: int
 ) -> int:
-    events[count, 0], events[count, 1] = text, operation
-    events[count, 2], events[count, 3] = address, value
+    events[count, _TEXT], events[count, _OPERATION] = text, operation
+    events[count, _ADDRESS], events[count, _VALUE] = address, value
     return count + 1
 
 
@@ -87,7 +98,7 @@ def _is_covered(bounds: Int64Array, address: int) -> bool:
 def _mark_block(touched: Int64Array, address: int) -> bool:
     """Return whether the block was unmarked. One entry holds the bits of 32 blocks."""
     slot = pair_map.find_slot(touched, address >> 5, 0)
-    bits, bit = max(touched[slot, 2], 0), 1 << (address & 31)
+    bits, bit = max(touched[slot, pair_map.VALUE], 0), 1 << (address & 31)
     pair_map.insert_pair(touched, slot, address >> 5, 0, bits | bit)
     return not bits & bit
 
@@ -111,7 +122,7 @@ def expand_records(
         kind, operation, content = record["kind"], record["operation"], record["content"]
         for address in range(record["address"], record["address"] + record["count"]):
             slot = pair_map.find_slot(operations, operation, address)
-            state = operations[slot, 2]
+            state = operations[slot, pair_map.VALUE]
             first, second, value = -1, -1, operation
             if kind == RecordKind.WRITE_INTENT.value or kind == RecordKind.READ_BEGIN.value:
                 if _is_covered(prefill_begun, address) and _mark_block(touched, address):
@@ -126,7 +137,7 @@ def expand_records(
                 )
             elif kind == RecordKind.WRITE_UNKNOWN.value:
                 if state == OPEN_WRITE:
-                    first, operations[slot, 2] = _WRITE + _INFO, UNKNOWN_WRITE
+                    first, operations[slot, pair_map.VALUE] = _WRITE + _INFO, UNKNOWN_WRITE
             else:
                 if state != EMPTY:
                     pair_map.delete_slot(operations, slot)
@@ -154,11 +165,9 @@ def expand_records(
 
 @subroutine
 def _write_text(output: ByteArray, end: int, texts: ByteArray, row: int) -> int:
-    length = int(texts[row, 0])
-    for index in range(_TEXT_WORDS):  # a constant count is faster than the exact one
-        word = byte_words.load_word(texts, row * _TEXT_ROW_BYTES + 1 + 8 * index)
-        byte_words.store_word(output, end + 8 * index, word)
-    return end + length
+    for index in range(_TEXT_ROW_BYTES):  # a constant count is faster than the exact one
+        output[np.uint64(end + index)] = texts[np.uint64(row), index]
+    return end + int(texts[row, _TEXT_LENGTH])
 
 
 @subroutine
@@ -166,7 +175,14 @@ def _write_integer(output: ByteArray, end: int, value: int) -> int:
     if value < 0:
         output[end] = ord("-")
         end, value = end + 1, -value
-    return byte_words.write_digits(output, end, value)
+    digit_count = 1
+    for power in _POWERS_OF_TEN:
+        digit_count += int(value >= power)
+    rest = np.uint64(value)
+    for index in range(end + digit_count - 1, end - 1, -1):
+        output[np.uint64(index)] = np.uint64(ord("0")) + rest % np.uint64(10)
+        rest //= np.uint64(10)
+    return end + digit_count
 
 
 @concurrent_kernel
@@ -174,9 +190,9 @@ def format_events(events: Int64Array, texts: ByteArray, output: ByteArray) -> in
     """Return the number of bytes written to `output`."""
     end = 0
     for index in range(len(events)):
-        address, value = events[index, 2], events[index, 3]
-        end = _write_text(output, end, texts, events[index, 0])
-        end = _write_integer(output, end, events[index, 1])
+        address, value = events[index, _ADDRESS], events[index, _VALUE]
+        end = _write_text(output, end, texts, events[index, _TEXT])
+        end = _write_integer(output, end, events[index, _OPERATION])
         end = _write_text(output, end, texts, _FILE_TEXT)
         end = _write_integer(output, end, address >> FILE_SHIFT)
         end = _write_text(output, end, texts, _BLOCK_TEXT)
@@ -186,5 +202,8 @@ def format_events(events: Int64Array, texts: ByteArray, output: ByteArray) -> in
             end = _write_text(output, end, texts, _NULL_TEXT)
         else:
             end = _write_integer(output, end, value)
-        end = _write_text(output, end, texts, _END_TEXT + (-value & 7 if value < 0 else 0))
+        text = _END_TEXT + (-value & 7 if NULL < value < 0 else 0)
+        end = _write_text(
+            output, end, texts, _MISSING_FILE_TEXT if value == FILE_NOT_FOUND else text
+        )
     return end

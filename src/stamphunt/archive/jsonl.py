@@ -3,12 +3,12 @@
 import bisect
 from collections import Counter, defaultdict
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import numpy as np
 
 from stamphunt.archive import jsonl_converter as converter
-from stamphunt.archive import jsonl_parser as parser
+from stamphunt.archive import jsonl_events as columns
 from stamphunt.archive.jsonl_converter import Problem
 from stamphunt.archive.jsonl_reader import EventReader, format_value
 from stamphunt.archive.pair_map import create_map, reserve_entries
@@ -18,10 +18,10 @@ from stamphunt.findings.notes import summarize_violations
 from stamphunt.findings.pair_set import PairSet
 from stamphunt.findings.violations import summarize_violation
 from stamphunt.judge.judge import Judge
-from stamphunt.judge.results import DEFECT_KINDS, Violation
+from stamphunt.judge.results import Violation
 from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.model.check_result import CheckResult, HistoryFinding, HistoryOperation, HistoryValue
-from stamphunt.model.content import SECTOR_SIZE, SEQUENCE_MASK, Defect
+from stamphunt.model.content import SECTOR_SIZE, SEQUENCE_MASK
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.findings import FindingKind
 from stamphunt.model.layout import Layout
@@ -39,8 +39,7 @@ _LAYOUT = Layout(
     shard_count=1,
 )
 _MAX_LISTED_WRITES = 8
-_TYPE_NAMES = {parser.pack_word(name): name for name in parser.TYPE_NAMES}
-_OUTCOME_NAMES: dict[int, Any] = _TYPE_NAMES | {parser.INVOKE: "open"}
+_OUTCOME_NAMES: dict[int, Any] = dict(enumerate(columns.TYPE_NAMES)) | {columns.INVOKE: "open"}
 
 _PROBLEM_MESSAGES = {
     Problem.ALREADY_OPEN: (
@@ -65,11 +64,20 @@ _PROBLEM_MESSAGES = {
 
 def check_history_file(path: Path, consistency: Consistency = "regular") -> CheckResult:
     """Raises ConfigurationError for an invalid file."""
-    reader = EventReader(path)
+    try:
+        with path.open("rb") as stream:
+            return check_history_stream(stream, str(path), consistency)
+    except OSError as error:
+        raise ConfigurationError(f"cannot read {path}: {error.strerror}") from error
+
+
+def check_history_stream(stream: BinaryIO, name: str, consistency: Consistency) -> CheckResult:
+    """This thread decodes `stream`, a second one pairs the events, and a third one judges."""
+    reader = EventReader(stream, name)
     checker = _HistoryChecker(reader, consistency)
-    chunks = map(checker.assign_addresses, reader.read_events())
-    for converted in map_in_thread(lambda chunk: checker.convert_events(*chunk), chunks):
-        checker.judge_records(*converted)
+    batches = map_in_thread(checker.convert_events, reader.read_events())
+    for _ in map_in_thread(lambda batch: checker.judge_records(*batch), batches):
+        pass
     return checker.get_result()
 
 
@@ -87,16 +95,11 @@ class _HistoryChecker:
         self._counts: Counter[FindingKind] = Counter()
         self._details: list[tuple[Violation, list[int]]] = []  # with the event of the violation
 
-    def assign_addresses(self, events: Int64Array) -> tuple[Int64Array, Int64Array]:
+    def convert_events(self, events: Int64Array) -> tuple[Int64Array, RecordArray, Int64Array]:
+        """It shares no state with `judge_records`, which runs meanwhile."""
         self._blocks = reserve_entries(self._blocks, len(events))
         addresses = np.empty(len(events), np.int64)
         converter.assign_addresses(events, self._blocks, addresses)
-        return events, addresses
-
-    def convert_events(
-        self, events: Int64Array, addresses: Int64Array
-    ) -> tuple[Int64Array, RecordArray, Int64Array]:
-        """It shares no state with `assign_addresses` and `judge_records`, which run meanwhile."""
         self._maps = [reserve_entries(table, len(events)) for table in self._maps]
         value_count = self._cursor[converter.VALUE_COUNT]
         if value_count + len(events) > len(self._values):
@@ -118,7 +121,7 @@ class _HistoryChecker:
         )
         if self._cursor[converter.PROBLEM]:
             raise self._create_error(events[self._cursor[converter.PROBLEM_EVENT]].tolist())
-        self._operation_count += int(np.count_nonzero(events[:, parser.TYPE] == parser.INVOKE))
+        self._operation_count += int(np.count_nonzero(events[:, columns.TYPE] == columns.INVOKE))
         return events, records[:count], sources
 
     def judge_records(self, events: Int64Array, records: RecordArray, sources: Int64Array) -> None:
@@ -129,8 +132,8 @@ class _HistoryChecker:
             if not isinstance(violation, Violation):
                 continue  # a file has no heal window, after which content must stop changing
             if violation.content < 0:
-                defect = Defect(events[sources[violation.position - start], parser.DEFECT])
-                violation.kind = DEFECT_KINDS[defect]
+                defect = events[sources[violation.position - start], columns.DEFECT]
+                violation.kind = columns.get_defect_kind(defect)
             by_kind[violation.kind].append(violation)
         for kind, violations in by_kind.items():
             brief = summarize_violations(violations)
@@ -166,17 +169,19 @@ class _HistoryChecker:
     def _create_error(self, event: list[int]) -> ConfigurationError:
         def format_column(column: int) -> str:
             token = event[column]
-            return format_value(self._reader.get_value(token) if token > parser.NULL + 1 else None)
+            return format_value(
+                self._reader.tokens.get_value(token) if token != columns.NULL else None
+            )
 
         message = _PROBLEM_MESSAGES[Problem(self._cursor[converter.PROBLEM])].format(
-            type=_TYPE_NAMES[event[parser.TYPE]],
-            f="write" if event[parser.FUNCTION] == parser.WRITE else "read",
-            process=format_column(parser.PROCESS),
-            value=format_column(parser.VALUE),
-            block=f"block {event[parser.BLOCK]} of file {format_column(parser.FILE)}",
+            type=columns.TYPE_NAMES[event[columns.TYPE]],
+            f="write" if event[columns.FUNCTION] == columns.WRITE else "read",
+            process=format_column(columns.PROCESS),
+            value=format_column(columns.VALUE),
+            block=f"block {event[columns.BLOCK]} of file {format_column(columns.FILE)}",
             line=self._cursor[converter.OTHER_LINE],
         )
-        return self._reader.create_error(event[parser.LINE], message)
+        return self._reader.create_error(event[columns.LINE], message)
 
     def _find_value_row(self, stamp: int) -> list[int]:
         lines = self._values[: self._cursor[converter.VALUE_COUNT], converter.INVOKE_LINE]
@@ -184,12 +189,16 @@ class _HistoryChecker:
         return row
 
     def _get_stamp_value(self, stamp: int) -> HistoryValue:
-        return self._reader.get_value(self._find_value_row(stamp)[converter.TOKEN]) if stamp else 0
+        return (
+            self._reader.tokens.get_value(self._find_value_row(stamp)[converter.TOKEN])
+            if stamp
+            else 0
+        )
 
     def _build_finding(self, violation: Violation, event: list[int]) -> HistoryFinding:
-        get_value = self._reader.get_value
-        content, line = violation.content, event[parser.LINE]
-        found = get_value(event[parser.VALUE]) if content < 0 else self._get_stamp_value(content)
+        get_value = self._reader.tokens.get_value
+        content, line = violation.content, event[columns.LINE]
+        found = get_value(event[columns.VALUE]) if content < 0 else self._get_stamp_value(content)
         stamps = {content, violation.witness, *violation.expected[:_MAX_LISTED_WRITES]}
         operations = [
             HistoryOperation(
@@ -208,7 +217,7 @@ class _HistoryChecker:
             operations.append(
                 HistoryOperation(
                     f="read",
-                    process=get_value(event[parser.PROCESS]),
+                    process=get_value(event[columns.PROCESS]),
                     value=found,
                     outcome="ok",
                     invoke_line=violation.reader & SEQUENCE_MASK,
@@ -220,8 +229,8 @@ class _HistoryChecker:
             witness = f"the write of {format_value(self._get_stamp_value(violation.witness))}"
         return HistoryFinding(
             kind=violation.kind,
-            file=get_value(event[parser.FILE]),
-            block=event[parser.BLOCK],
+            file=get_value(event[columns.FILE]),
+            block=event[columns.BLOCK],
             line=line,
             found_value=found,
             expected_values=list(map(self._get_stamp_value, violation.expected)),

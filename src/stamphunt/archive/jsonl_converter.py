@@ -7,7 +7,7 @@ its invocation. A value that a read returns before any write of it gets a stamp 
 from enum import IntEnum
 
 from stamphunt.archive import pair_map
-from stamphunt.archive.jsonl_parser import (
+from stamphunt.archive.jsonl_events import (
     BLOCK,
     DEFECT,
     FAIL,
@@ -33,7 +33,7 @@ from stamphunt.model.records import RecordKind
 # Columns of the table of values, which is in order of INVOKE_LINE. OUTCOME is an event type.
 TOKEN, WRITER_PROCESS, INVOKE_LINE, COMPLETION_LINE, FENCE_LINE, OUTCOME = range(6)
 VALUE_COLUMN_COUNT = 6
-NEVER_WRITTEN = 0
+NEVER_WRITTEN = -1
 
 # Cells of the cursor.
 VALUE_COUNT, RECORD_COUNT, PROBLEM, PROBLEM_EVENT, OTHER_LINE = range(5)
@@ -74,9 +74,9 @@ def assign_addresses(events: Int64Array, blocks: Int64Array, addresses: Int64Arr
         pair_map.prefetch_pair(blocks, events[ahead, FILE], events[ahead, BLOCK])
         file, block = events[index, FILE], events[index, BLOCK]
         slot = pair_map.find_slot(blocks, file, block)
-        if blocks[slot, 2] == EMPTY:
-            pair_map.insert_pair(blocks, slot, file, block, blocks[-1, 0])
-        addresses[index] = blocks[slot, 2]
+        if blocks[slot, pair_map.VALUE] == EMPTY:
+            pair_map.insert_pair(blocks, slot, file, block, blocks[-1, pair_map.ENTRY_COUNT])
+        addresses[index] = blocks[slot, pair_map.VALUE]
 
 
 @subroutine
@@ -93,7 +93,9 @@ def _prefetch_entries(
     ahead = min(index + _PREFETCH_DISTANCE, len(events) - 1)
     pair_map.prefetch_pair(open_operations, events[ahead, PROCESS], addresses[ahead])
     if events[ahead, TYPE] == OK and events[ahead, FUNCTION] != WRITE:
-        row = value_rows[pair_map.find_slot(value_rows, addresses[ahead], events[ahead, VALUE]), 2]
+        row = value_rows[
+            pair_map.find_slot(value_rows, addresses[ahead], events[ahead, VALUE]), pair_map.VALUE
+        ]
         prefetch_word(get_words(values), row * VALUE_COLUMN_COUNT + INVOKE_LINE)
         prefetch_word(get_words(values), row * VALUE_COLUMN_COUNT + OUTCOME)
 
@@ -122,7 +124,7 @@ def convert_events(
         address = addresses[index]
         _prefetch_entries(events, addresses, open_operations, value_rows, values, index)
         open_slot = pair_map.find_slot(open_operations, process, address)
-        opened = open_operations[open_slot, 2]
+        opened = open_operations[open_slot, pair_map.VALUE]
         is_open_write = opened != EMPTY and opened & 1 == 1
         sequence = values[opened >> 1, INVOKE_LINE] if is_open_write else opened >> 1
 
@@ -130,7 +132,7 @@ def convert_events(
         is_open_value = is_write and is_open_write and value in (NULL, values[row, TOKEN])
         if (is_write or kind == OK) and not is_open_value:
             slot = pair_map.find_slot(value_rows, address, value)
-            row = value_rows[slot, 2]
+            row = value_rows[slot, pair_map.VALUE]
         outcome = NEVER_WRITTEN if row == EMPTY else values[row, OUTCOME]
 
         problem, content = Problem.NONE.value, 0
@@ -184,10 +186,10 @@ def convert_events(
                 first_kind = RecordKind.READ_ABANDONED.value
             else:
                 first_kind = RecordKind.READ_RESULT.value
-                if row == EMPTY and (value != 0 or events[index, DEFECT]):
+                if row == EMPTY and (value != 0 or events[index, DEFECT] != NULL):
                     row = _add_value(values, cursor, value, NULL, line)
                     pair_map.insert_pair(value_rows, slot, address, value, row)
-                if events[index, DEFECT]:
+                if events[index, DEFECT] != NULL:
                     content = -(values[row, INVOKE_LINE] << 3 | _INVALID_BYTES)
                 elif value != 0:
                     base = _UNWRITTEN_STAMP_BASE if outcome == NEVER_WRITTEN else _STAMP_BASE

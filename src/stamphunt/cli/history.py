@@ -6,6 +6,7 @@ from argparse import Namespace
 from stamphunt.cli.output import print_json, print_lines, stop_on_closed_pipe
 from stamphunt.model.check_result import CheckResult, HistoryFinding
 from stamphunt.model.findings import Finding
+from stamphunt.model.scenario import Consistency
 from stamphunt.model.toml_file import format_value
 from stamphunt.model.verdict import EXIT_CODES
 from stamphunt.report.finding_text import describe_finding
@@ -16,14 +17,19 @@ _MAX_EXPECTED_VALUES = 6
 
 
 def check_history(arguments: Namespace) -> int:
-    if arguments.history.is_dir():
+    consistency: Consistency = arguments.consistency or "regular"  # of a file
+    if str(arguments.history) == "-":
+        from stamphunt.archive.jsonl import check_history_stream
+
+        result = check_history_stream(sys.stdin.buffer, "standard input", consistency)
+    elif arguments.history.is_dir():
         from stamphunt.archive.saved import check_saved_run
 
         result = check_saved_run(arguments.history, arguments.consistency)
     else:
         from stamphunt.archive.jsonl import check_history_file
 
-        result = check_history_file(arguments.history, arguments.consistency or "regular")
+        result = check_history_file(arguments.history, consistency)
     if arguments.json:
         print_json(result)
     else:
