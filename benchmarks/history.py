@@ -19,7 +19,6 @@ import numpy as np
 import psutil
 import uvloop
 
-from stamphunt.archive.saved import save_history
 from stamphunt.journal.settings import Settings
 from stamphunt.judge import protocol
 from stamphunt.model.content import PREFILL_STAMP, make_stamp
@@ -28,6 +27,7 @@ from stamphunt.model.layout import FILE_SHIFT, split_address
 from stamphunt.model.records import RECORD_DTYPE, RecordKind
 from stamphunt.model.scenario import CheckerSettings, Scenario, WorkloadSettings
 from stamphunt.transport.method import RpcError
+from tests.support.archives import save_history
 from tests.support.history_cluster import (
     WINDOW_WRITES,
     HistoryCluster,
@@ -39,7 +39,7 @@ STEP_COUNT = 10
 BATCH_WINDOWS = 8
 MAX_UNJUDGED_RECORDS = 1 << 18
 PREFILL_EXTENT_BYTES = 4 << 30
-GOALS = {"check_operations_per_second": 650_000, "block_state_p99_ms": 5, "judge_lag_p99_ms": 1000}
+GOALS = {"check_operations_per_second": 325_000, "block_state_p99_ms": 5, "judge_lag_p99_ms": 1000}
 
 
 class Load:

@@ -33,6 +33,7 @@ _FILE_TEXT, _BLOCK_TEXT, _VALUE_TEXT, _NULL_TEXT, _MISSING_FILE_TEXT = range(10,
 _END_TEXT = 15  # the end of a line with a defect is `_END_TEXT + defect`
 _TEXT_ROW_BYTES = 64
 _TEXT_LENGTH = _TEXT_ROW_BYTES - 1  # the last column
+_TENS, _ONES = (ord("0") + digits for digits in np.divmod(np.arange(100, dtype=np.uint8), 10))
 _POWERS_OF_TEN = 10 ** np.arange(1, 19)
 
 
@@ -178,10 +179,14 @@ def _write_integer(output: ByteArray, end: int, value: int) -> int:
     digit_count = 1
     for power in _POWERS_OF_TEN:
         digit_count += int(value >= power)
-    rest = np.uint64(value)
-    for index in range(end + digit_count - 1, end - 1, -1):
-        output[np.uint64(index)] = np.uint64(ord("0")) + rest % np.uint64(10)
-        rest //= np.uint64(10)
+    rest, index = np.uint64(value), end + digit_count - 2
+    while index >= end:
+        pair = rest % np.uint64(100)
+        rest //= np.uint64(100)
+        output[np.uint64(index)], output[np.uint64(index + 1)] = _TENS[pair], _ONES[pair]
+        index -= 2
+    if digit_count & 1:
+        output[end] = _ONES[rest]
     return end + digit_count
 
 

@@ -17,6 +17,7 @@ from stamphunt.archive.jsonl_events import (
     INFO,
     INVOKE,
     LINE,
+    NO_NAME,
     NULL,
     OK,
     PROCESS,
@@ -186,10 +187,10 @@ def convert_events(
                 first_kind = RecordKind.READ_ABANDONED.value
             else:
                 first_kind = RecordKind.READ_RESULT.value
-                if row == EMPTY and (value != 0 or events[index, DEFECT] != NULL):
+                if row == EMPTY and (value != 0 or events[index, DEFECT] != NO_NAME):
                     row = _add_value(values, cursor, value, NULL, line)
                     pair_map.insert_pair(value_rows, slot, address, value, row)
-                if events[index, DEFECT] != NULL:
+                if events[index, DEFECT] != NO_NAME:
                     content = -(values[row, INVOKE_LINE] << 3 | _INVALID_BYTES)
                 elif value != 0:
                     base = _UNWRITTEN_STAMP_BASE if outcome == NEVER_WRITTEN else _STAMP_BASE

@@ -1,20 +1,22 @@
 """The events of a JSON Lines history: as msgspec decodes them, and as rows for the kernels."""
 
-from array import array
-from collections.abc import Iterable
-from typing import Annotated, Any, Literal, get_args
+import contextlib
+import struct
+from collections.abc import Sequence
+from typing import Annotated, Literal, get_args
 
 import numpy as np
 from msgspec import Meta, Struct
 
-from stamphunt.model.arrays import Int64Array
+from stamphunt.model.arrays import ByteArray, Int64Array
 from stamphunt.model.check_result import HistoryValue
 from stamphunt.model.findings import FindingKind
 
-# Columns of a row. TYPE, FUNCTION and DEFECT are indexes of names. PROCESS, FILE and VALUE are
-# tokens. A key that is absent or null is NULL.
+# Columns of a row. TYPE, FUNCTION and DEFECT are indexes of names, or NO_NAME if the key is absent
+# or null. PROCESS, FILE and VALUE are tokens, or NULL.
 TYPE, FUNCTION, PROCESS, FILE, BLOCK, VALUE, DEFECT, LINE = range(8)
 COLUMN_COUNT = 8
+NO_NAME = 255
 NULL = -(1 << 63)
 MAX_BLOCK = 10**18 - 1
 
@@ -29,7 +31,7 @@ FUNCTION_NAMES = get_args(_FunctionName)
 WRITE, READ = range(len(FUNCTION_NAMES))
 DEFECT_NAMES = get_args(_DefectName)
 
-_NAME_INDEXES = {None: NULL} | {
+_NAME_INDEXES = {None: NO_NAME} | {
     name: index
     for names in (TYPE_NAMES, FUNCTION_NAMES, DEFECT_NAMES)
     for index, name in enumerate(names)
@@ -79,30 +81,31 @@ class TokenTable(dict[HistoryValue | None, int]):
 
     def encode_events(self, events: list[HistoryEvent]) -> Int64Array:
         """Return one row per event, without its LINE."""
-        rows = np.empty((len(events), COLUMN_COUNT), np.int64)
-        names = _NAME_INDEXES
-        rows[:, TYPE] = _pack_integers([names[event.type] for event in events])
-        rows[:, FUNCTION] = _pack_integers([names[event.f] for event in events])
-        rows[:, PROCESS] = self._encode_values([event.process for event in events])
-        rows[:, FILE] = self._encode_values([event.file for event in events])
-        rows[:, BLOCK] = _pack_integers([event.block for event in events])
-        values = [event.value for event in events]
-        rows[:, VALUE] = self._encode_values([0 if value is None else value for value in values])
-        rows[np.frombuffer(bytes([value is None for value in values]), np.bool_), VALUE] = NULL
-        defects = [event.defect for event in events]
-        rows[:, DEFECT] = _pack_integers(map(names.__getitem__, defects)) if any(defects) else NULL
-        return rows
+        columns = np.full((COLUMN_COUNT, len(events)), NULL)
+        indexes = _NAME_INDEXES
+        columns[TYPE] = _pack_bytes([indexes[event.type] for event in events])
+        columns[FUNCTION] = _pack_bytes([indexes[event.f] for event in events])
+        columns[DEFECT] = _pack_bytes([indexes[event.defect] for event in events])
+        columns[PROCESS] = self._encode_values([event.process for event in events])
+        columns[FILE] = self._encode_values([event.file for event in events])
+        columns[BLOCK] = _pack_integers([event.block for event in events])
+        has_value = _pack_bytes([event.value is not None for event in events]).view(np.bool_)
+        values = [event.value for event in events if event.value is not None]
+        columns[VALUE][has_value] = self._encode_values(values)
+        return np.ascontiguousarray(columns.T)
 
-    def _encode_values(self, values: list[HistoryValue | None]) -> Int64Array:
-        try:
+    def _encode_values(self, values: Sequence[HistoryValue | None]) -> Int64Array:
+        with contextlib.suppress(struct.error):
             tokens = _pack_integers(values)
             if not (tokens & -_FIRST_INTERNED_TOKEN).any():
                 return tokens
-        except (TypeError, OverflowError):
-            pass
-        return _pack_integers(list(map(self.__getitem__, values)))
+        return np.fromiter(map(self.__getitem__, values), np.int64, len(values))
 
 
-def _pack_integers(values: Iterable[Any]) -> Int64Array:
-    """Unlike `np.array`, this does not convert a string of digits."""
-    return np.frombuffer(array("q", values), np.int64)
+def _pack_bytes(values: list[int]) -> ByteArray:
+    return np.frombuffer(bytes(values), np.uint8)
+
+
+def _pack_integers(values: Sequence[object]) -> Int64Array:
+    """Raises struct.error for any other value. NumPy would convert a string of digits."""
+    return np.frombuffer(struct.Struct(f"{len(values)}q").pack(*values), np.int64)

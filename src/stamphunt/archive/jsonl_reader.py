@@ -107,7 +107,7 @@ def _select_invalid_keys(rows: Int64Array) -> Iterator[tuple[str, BoolArray]]:
     """Mark the rows that lack a key which their type of event requires."""
     types, functions = rows[:, columns.TYPE], rows[:, columns.FUNCTION]
     is_fence, is_read = types == columns.FENCE, functions == columns.READ
-    yield "f", np.where(is_fence, is_read, functions == NULL)
+    yield "f", np.where(is_fence, is_read, functions == columns.NO_NAME)
     yield "process", ~is_fence & (rows[:, columns.PROCESS] == NULL)
     needs_value = is_fence | np.where(is_read, types == columns.OK, types == columns.INVOKE)
     yield "value", needs_value & (rows[:, columns.VALUE] == NULL)
