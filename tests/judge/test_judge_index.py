@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
+from stamphunt.judge import sorted_runs
 from stamphunt.judge.block_index import sorted_index
 from stamphunt.judge.block_index.files import CorruptFileError, IndexDirectory
 from stamphunt.judge.judge import Judge
@@ -18,7 +19,7 @@ from tests.support.judge_histories import LAYOUT, MODELS, History, get_legal_sta
 @pytest.mark.parametrize("has_executor", [False, True])
 @pytest.mark.parametrize("seed", range(6))
 def test_sorted_index_equals_a_dictionary(seed, has_executor, tmp_path, monkeypatch):
-    monkeypatch.setattr(sorted_index, "MERGE_STEP_ROWS", 256)
+    monkeypatch.setattr(sorted_runs, "MERGE_STEP_ROWS", 256)
     monkeypatch.setattr(sorted_index, "SEGMENT_ROWS", 700)
     monkeypatch.setattr(sorted_index, "MAX_UNSAVED_ROWS", 100)
     rng, key_limit = random.Random(seed), 6000
@@ -56,13 +57,13 @@ def test_sorted_index_equals_a_dictionary(seed, has_executor, tmp_path, monkeypa
         end = index.find_scan_end(starts[0], 20)
         assert end > starts[0]
         assert sum(starts[0] < key < end for key in expected) <= 20 * index.run_count
-        assert end == sorted_index.NO_END or end in expected
+        assert end == sorted_runs.NO_KEY or end in expected
     assert index.run_count < 20
 
 
 def test_error_of_a_merge_step_on_an_executor_reaches_the_caller(tmp_path):
     index = sorted_index.SortedIndex(IndexDirectory(tmp_path / "index"), 3)
-    for start in range(sorted_index.MERGE_FAN_IN):
+    for start in range(sorted_runs.MERGE_RATIO):
         index.add_rows((start * 30_000 + np.arange(30_000)).reshape(-1, 3))
     shutil.rmtree(tmp_path / "index")
     with ThreadPoolExecutor(1) as executor, pytest.raises(FileNotFoundError):

@@ -7,6 +7,7 @@ import shutil
 import numpy as np
 import pytest
 
+from stamphunt.judge import sorted_runs
 from stamphunt.judge.block_index import outcomes, sorted_index
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.results import UNFENCED_UNKNOWN, WRITE_OPEN, Violation
@@ -118,7 +119,7 @@ def describe_judge(judge, block_count):
 
 @pytest.mark.parametrize("consistency", MODELS)
 def test_chunks_evictions_and_checkpoints_change_nothing(consistency, tmp_path, monkeypatch):
-    monkeypatch.setattr(sorted_index, "MERGE_STEP_ROWS", 16)
+    monkeypatch.setattr(sorted_runs, "MERGE_STEP_ROWS", 16)
     monkeypatch.setattr(sorted_index, "SEGMENT_ROWS", 32)
     monkeypatch.setattr(sorted_index, "MAX_UNSAVED_ROWS", 24)
     monkeypatch.setattr(outcomes, "MAX_BUFFERED_ENTRIES", 3)

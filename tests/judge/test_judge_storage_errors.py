@@ -12,6 +12,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from stamphunt.judge import sorted_runs
 from stamphunt.judge.block_index import outcomes, sorted_index
 from stamphunt.judge.content_store import ContentStore, DamagedFileError
 from stamphunt.judge.events import EventLog
@@ -133,7 +134,7 @@ def follow_log(directory, consistency, records, seed):
 
 def find_wrong_steps(directory, consistency, seed, monkeypatch):
     """Yield each I/O step whose failure changes an answer."""
-    monkeypatch.setattr(sorted_index, "MERGE_STEP_ROWS", 16)
+    monkeypatch.setattr(sorted_runs, "MERGE_STEP_ROWS", 16)
     monkeypatch.setattr(sorted_index, "SEGMENT_ROWS", 32)
     monkeypatch.setattr(sorted_index, "MAX_UNSAVED_ROWS", 4)
     monkeypatch.setattr(outcomes, "MAX_BUFFERED_ENTRIES", 6)

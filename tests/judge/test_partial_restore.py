@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from stamphunt.judge import sorted_runs
 from stamphunt.judge.block_index import sorted_index
 from stamphunt.judge.block_index.files import CorruptFileError
 from stamphunt.judge.block_index.segment import IndexSegment
@@ -14,7 +15,7 @@ FIRST_KEY_OFFSET = 48
 
 
 def test_few_segments_are_verified_and_damage_never_changes_the_answer(tmp_path, monkeypatch):
-    monkeypatch.setattr(sorted_index, "MERGE_STEP_ROWS", 8)
+    monkeypatch.setattr(sorted_runs, "MERGE_STEP_ROWS", 8)
     monkeypatch.setattr(sorted_index, "SEGMENT_ROWS", 8)
     judge, history = Judge(LAYOUT, "regular", tmp_path), History()
     for addresses in np.random.default_rng(1).integers(400, size=(5, 40)).tolist():

@@ -283,8 +283,7 @@ class Judge(FailureGuard):
             return self._classifier.classify_illegal_outcome(subject, RecordKind(kind))
         tombstone = state.outcomes.find_tombstone(address, operation)
         if tombstone is not None and tombstone.flags & h.OUTCOME_MASK == h.UNKNOWN:
-            row = np.array((address, operation, *tombstone))
-            versions.restore_version(state.heap, subject.block, row)
+            versions.restore_version(state.heap, subject.block, operation, *tombstone)
             cursor[dispatch.IS_HANDLED] = 0
         return None
 

@@ -1,4 +1,4 @@
-"""Search and merge rows of int64 columns that are sorted by their first column, the key."""
+"""Search rows of int64 columns that are sorted by their first column, the key."""
 
 from stamphunt.judge.jit import (
     Words,
@@ -13,7 +13,6 @@ from stamphunt.judge.jit import (
 from stamphunt.model.arrays import Int64Array
 
 PAGE_ROWS = 128
-_NO_KEY = (1 << 63) - 1
 _PREFETCH_DISTANCE = 32
 _GROUP_SIZE = 256  # keys that are searched together; their rows must stay in the processor's cache
 _WORD_BYTES = 8
@@ -191,27 +190,3 @@ def scan_keys(
                     row += 1
             page += 1
     return count
-
-
-@concurrent_kernel
-def merge_rows(newer_array: Int64Array, older_array: Int64Array, output_array: Int64Array) -> int:
-    """Merge two sorted inputs, and return the row count. A key in both keeps its newer rows."""
-    newer, older, output = get_words(newer_array), get_words(older_array), get_words(output_array)
-    width = output_array.shape[1]
-    newer_end, older_end = len(newer_array) * width, len(older_array) * width
-    left = right = total = 0
-    while left < newer_end or right < older_end:
-        newer_key = newer[left] if left < newer_end else _NO_KEY
-        older_key = older[right] if right < older_end else _NO_KEY
-        if newer_key == older_key and left < newer_end and right < older_end:
-            right += width
-            continue
-        is_newer = (newer_key < older_key) | (right == older_end)
-        source = newer if is_newer else older
-        offset = left if is_newer else right
-        for column in range(width):
-            output[total + column] = source[offset + column]
-        total += width
-        left += width * is_newer
-        right += width - width * is_newer
-    return int(total // width)

@@ -10,24 +10,18 @@ import numpy as np
 
 from stamphunt.judge.block_index import kernels
 from stamphunt.judge.block_index.files import IndexDirectory, get_body, map_file, verify_contents
+from stamphunt.judge.sorted_runs import KEY, freeze_array
 from stamphunt.model.arrays import Int64Array
 
 _ROWS_PER_FILTER_WORD = 5
-
-
-def freeze_array(array: Int64Array) -> Int64Array:
-    """Return a read-only view, so that kernels see the same type as for a mapped file."""
-    view = np.ascontiguousarray(array, np.int64).view()
-    view.flags.writeable = False
-    return view
 
 
 class IndexSegment:
     def __init__(self, rows: Int64Array, summary: Int64Array) -> None:
         self.rows = freeze_array(rows)
         self.summary = freeze_array(summary)
-        self.first_key: int = rows.item(0, 0)
-        self.last_key: int = rows.item(-1, 0)
+        self.first_key: int = rows.item(0, KEY)
+        self.last_key: int = rows.item(-1, KEY)
         page_count = _count_pages(len(rows))
         self.maximum = int(summary[page_count : 2 * page_count].max())  # of the last column
         self._path: Path | None = None
@@ -59,6 +53,12 @@ class IndexSegment:
         self._path = files.write_file("segment", self._get_parts(), should_sync=True)
         self._mapping = map_file(self._path)
         self.rows, self.summary = _split_body(self._mapping)
+
+    def sample_keys(self, distance: int) -> Int64Array:
+        """Prefer the summary, whose pages are much more likely to be in memory than the rows."""
+        if distance < kernels.PAGE_ROWS:
+            return self.rows[::distance, KEY]
+        return self.summary[: _count_pages(len(self.rows)) : distance // kernels.PAGE_ROWS]
 
     def get_table_entry(self) -> tuple[int, ...]:
         """Return its row of the table for `kernels.find_rows`. `move_to_file` moves the arrays."""
@@ -102,5 +102,6 @@ def _count_pages(row_count: int) -> int:
 
 def _split_body(contents: memoryview) -> tuple[Int64Array, Int64Array]:
     words = np.frombuffer(get_body(contents), np.int64)
-    end = 2 + words[0] * words[1]
-    return words[2:end].reshape(words[0], words[1]), words[end:]
+    row_count, width = words[:2]
+    end = 2 + row_count * width
+    return words[2:end].reshape(row_count, width), words[end:]

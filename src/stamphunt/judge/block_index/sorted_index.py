@@ -4,93 +4,75 @@ The first column is the key. A key may have several consecutive rows, and its va
 rows in the newest run that has it.
 """
 
-from bisect import bisect_right
-from collections import deque
+from bisect import bisect_left, bisect_right
 from concurrent.futures import Executor, Future
+from itertools import groupby
 from pathlib import Path
 
 import numpy as np
 
 from stamphunt.judge.block_index import kernels
 from stamphunt.judge.block_index.files import IndexDirectory
-from stamphunt.judge.block_index.segment import IndexSegment, freeze_array
+from stamphunt.judge.block_index.segment import IndexSegment
+from stamphunt.judge.sorted_runs import (
+    KEY,
+    NO_KEY,
+    RunMerge,
+    count_mergeable_runs,
+    freeze_array,
+    merge_parts,
+)
 from stamphunt.model.arrays import Int64Array
 
-MERGE_FAN_IN = 4
-MERGE_STEP_ROWS = 1 << 17
 SEGMENT_ROWS = 1 << 20
 MAX_UNSAVED_ROWS = 1 << 15  # a smaller segment stays in memory, and only a checkpoint saves it
-NO_END = (1 << 63) - 1
 
 
 class _Run:
-    """Segments with disjoint, ascending key ranges."""
+    """A SortedRun of segments with disjoint, ascending key ranges."""
 
     def __init__(self, segments: list[IndexSegment]) -> None:
         self.segments = segments
         self.first_keys = np.array([segment.first_key for segment in segments])
         self.last_keys = np.array([segment.last_key for segment in segments])
         self.row_count = sum(len(segment.rows) for segment in segments)
-        self.is_merging = False
+
+    def sample_keys(self, distance: int) -> Int64Array:
+        return np.concatenate([segment.sample_keys(distance) for segment in self.segments])
+
+    def read_rows(self, start: int, end: int) -> Int64Array:
+        parts = []
+        first, last = self.last_keys.searchsorted(start), self.first_keys.searchsorted(end)
+        for segment in self.segments[first:last]:
+            keys = segment.rows[:, KEY]
+            parts.append(segment.rows[bisect_left(keys, start) : bisect_left(keys, end)])
+            if segment.last_key < end:
+                segment.verify()  # so that damaged rows never get a new, valid checksum
+        return parts[0] if len(parts) == 1 else np.concatenate([self.segments[0].rows[:0], *parts])
 
 
-class _RunReader:
-    def __init__(self, run: _Run) -> None:
-        self.segments = deque(run.segments)
-        self._offset = 0
+class _SegmentMerge(RunMerge):
+    """Merges adjacent runs into segments. The runs stay in use until it is complete."""
 
-    def peek_key(self, distance: int) -> int:
-        """Return the key `distance` rows ahead, or the last key of the current segment."""
-        rows = self.segments[0].rows
-        return rows.item(min(self._offset + distance, len(rows) - 1), 0)
-
-    def take_rows(self, last_key: int) -> Int64Array:
-        segment, start = self.segments[0], self._offset
-        end = self._offset = bisect_right(segment.rows[:, 0], last_key, start)
-        if end == len(segment.rows):
-            segment.verify()  # so that damaged rows never get a new, valid checksum
-            self.segments.popleft()
-            self._offset = 0
-        return segment.rows[start:end]
-
-
-class _Merge:
-    """Merges adjacent runs in steps. They stay in use until it is complete."""
-
-    def __init__(self, runs: list[_Run], width: int) -> None:
+    def __init__(self, runs: list[_Run]) -> None:
+        super().__init__(runs)
         self.runs = runs
         self.row_count = sum(run.row_count for run in runs)
-        self.readers = [_RunReader(run) for run in runs]
         self.segments: list[IndexSegment] = []
-        self.buffer = np.empty((0, width), np.int64)
-        self.buffered_count = 0
-        self.step: Future[None] | None = None  # until it is done, its thread owns the fields above
-        for run in runs:
-            run.is_merging = True
+        self._parts: list[Int64Array] = []
 
-    def merge_next_rows(self) -> None:
-        distance = MERGE_STEP_ROWS // len(self.readers)
-        last_key = min(reader.peek_key(distance) for reader in self.readers)
-        parts = [reader.take_rows(last_key) for reader in self.readers]
-        self.readers = [reader for reader in self.readers if reader.segments]
-        while len(parts) > 2:
-            pairs = [parts[index : index + 2] for index in range(0, len(parts), 2)]
-            parts = [freeze_array(_merge_pair(pair)) for pair in pairs]
-        required_count = self.buffered_count + sum(map(len, parts))
-        if required_count > len(self.buffer):
-            capacity = max(required_count, min(self.row_count, SEGMENT_ROWS + 2 * MERGE_STEP_ROWS))
-            buffer = np.empty((capacity, self.buffer.shape[1]), np.int64)
-            buffer[: self.buffered_count] = self.buffer[: self.buffered_count]
-            self.buffer = buffer
-        self.buffered_count += len(_merge_pair(parts, self.buffer[self.buffered_count :]))
+    def run_step(self, files: IndexDirectory) -> None:
+        """Changes only this object, so it may run on another thread."""
+        self._parts.append(self.merge_next_rows())
+        if sum(map(len, self._parts)) >= SEGMENT_ROWS or self.is_complete:
+            rows, self._parts = np.concatenate(self._parts), []
+            self.segments.append(IndexSegment.create(rows))
+            if _needs_file(files, rows):
+                self.segments[-1].move_to_file(files)
 
 
-def _merge_pair(parts: list[Int64Array], output: Int64Array | None = None) -> Int64Array:
-    """Merge one or two parts, the newer first."""
-    newer, older = parts if len(parts) == 2 else (parts[0], parts[0][:0])
-    if output is None:
-        output = np.empty((len(newer) + len(older), newer.shape[1]), np.int64)
-    return output[: kernels.merge_rows(newer, older, output)]
+def _needs_file(files: IndexDirectory, rows: Int64Array) -> bool:
+    return files.directory is not None and len(rows) > MAX_UNSAVED_ROWS
 
 
 class SortedIndex:
@@ -98,7 +80,8 @@ class SortedIndex:
         self._files = files
         self._width = width
         self._runs: list[_Run] = []  # the newest first
-        self._merges: list[_Merge] = []
+        # With the last step that was given to the executor. Its thread owns the merge meanwhile.
+        self._merges: dict[_SegmentMerge, Future[None] | None] = {}
         self._executor: Executor | None = None
         self._move: Future[None] | None = None  # of the newest large segment to its file
         self._build_table()
@@ -113,14 +96,17 @@ class SortedIndex:
 
     def add_rows(self, rows: Int64Array) -> None:
         """Take ownership of sorted `rows`, which replace all earlier rows with their keys."""
-        if self._executor is not None and self._needs_file(rows):
+        if not len(rows):
+            return
+        if not _needs_file(self._files, rows):
+            segment = IndexSegment.create(rows.copy())  # `rows` may be a part of a larger array
+        elif self._executor is None:
+            segment = IndexSegment.create(rows)
+            segment.move_to_file(self._files)
+        else:
             self._finish_move()
             segment = IndexSegment.create(rows)
             self._move = self._executor.submit(segment.move_to_file, self._files)
-        elif len(rows):
-            segment = self._create_segment(rows)
-        else:
-            return
         self._set_runs([_Run([segment]), *self._runs])
 
     def find_rows(self, keys: Int64Array) -> Int64Array:
@@ -160,19 +146,19 @@ class SortedIndex:
                     segment.rows, segment.summary, starts[selected], selected_ends, minimum, output
                 )
                 if count:
-                    parts = [freeze_array(part.reshape(-1, 1)) for part in (keys, output[:count])]
-                    keys = _merge_pair(parts)[:limit, 0]
+                    parts = [part.reshape(-1, 1) for part in (keys, output[:count])]
+                    keys = merge_parts(parts)[:limit, KEY]
         return keys
 
     def find_scan_end(self, start: int, row_count: int) -> int:
         """Return a key above `start`, before which each run has at most about `row_count` rows."""
-        end = NO_END
+        end = NO_KEY
         for run in self._runs:
             remaining_count = row_count
             for segment in run.segments[run.last_keys.searchsorted(start) :]:
-                index = bisect_right(segment.rows[:, 0], start) + remaining_count
+                index = bisect_right(segment.rows[:, KEY], start) + remaining_count
                 if index < len(segment.rows):
-                    end = min(end, segment.rows.item(index, 0))
+                    end = min(end, segment.rows.item(index, KEY))
                     break
                 remaining_count = index - len(segment.rows)
         return end
@@ -185,19 +171,19 @@ class SortedIndex:
             return
         merge = min(self._merges, key=lambda merge: merge.row_count)
         if self._executor is None or merge.row_count <= MAX_UNSAVED_ROWS:
-            self._run_merge_step(merge)
+            merge.run_step(self._files)
         else:
-            if merge.step is not None:
-                if not merge.step.done():
+            if step := self._merges[merge]:
+                if not step.done():
                     return
-                merge.step.result()
-            if merge.readers:
-                merge.step = self._executor.submit(self._run_merge_step, merge)
+                step.result()
+            if not merge.is_complete:
+                self._merges[merge] = self._executor.submit(merge.run_step, self._files)
                 return
-        if not merge.readers:
+        if merge.is_complete:
             start = self._runs.index(merge.runs[0])
             end = start + len(merge.runs)
-            self._merges.remove(merge)
+            del self._merges[merge]
             self._set_runs([*self._runs[:start], _Run(merge.segments), *self._runs[end:]])
             for run in merge.runs:
                 for segment in run.segments:
@@ -218,28 +204,14 @@ class SortedIndex:
         ):
             for segment in segments:
                 segment.close()
-        self._merges, self._move = [], None
+        self._merges, self._move = {}, None
         self._set_runs([])
-
-    def _needs_file(self, rows: Int64Array) -> bool:
-        return self._files.directory is not None and len(rows) > MAX_UNSAVED_ROWS
 
     def _finish_move(self) -> None:
         if self._move is not None:
             self._move.result()
             self._move = None
             self._build_table()
-
-    def _run_merge_step(self, merge: _Merge) -> None:
-        """Changes only `merge`, so it may run on another thread."""
-        remaining_rows = MERGE_STEP_ROWS // 2
-        while merge.readers and remaining_rows > 0:
-            remaining_rows += merge.buffered_count
-            merge.merge_next_rows()
-            remaining_rows -= merge.buffered_count
-        if merge.buffered_count >= SEGMENT_ROWS or not merge.readers:
-            merge.segments.append(self._create_segment(merge.buffer[: merge.buffered_count]))
-            merge.buffered_count = 0
 
     def _set_runs(self, runs: list[_Run]) -> None:
         self._runs = runs
@@ -253,24 +225,9 @@ class SortedIndex:
         self._table = np.array(entries, np.int64).reshape(-1, kernels.TABLE_WIDTH)
         self._table_arrays = [(segment.rows, segment.summary) for segment in segments]
 
-    def _create_segment(self, rows: Int64Array) -> IndexSegment:
-        """Return a segment that does not refer to the memory of `rows`."""
-        if not self._needs_file(rows):
-            return IndexSegment.create(rows.copy())
-        segment = IndexSegment.create(rows)
-        segment.move_to_file(self._files)
-        return segment
-
     def _start_merges(self) -> None:
-        """Merge groups of adjacent runs in which none is much larger than the newer ones."""
-        group: list[_Run] = []
-        for run in self._runs:
-            if run.is_merging:
-                group = []
-                continue
-            if group and run.row_count > 2 * max(member.row_count for member in group):
-                group = []
-            group.append(run)
-            if len(group) == MERGE_FAN_IN:
-                self._merges.append(_Merge(group, self._width))
-                group = []
+        busy_runs = {run for merge in self._merges for run in merge.runs}
+        for is_busy, group in groupby(self._runs, busy_runs.__contains__):
+            runs = [] if is_busy else list(group)
+            if count := count_mergeable_runs([run.row_count for run in runs]):
+                self._merges[_SegmentMerge(runs[:count])] = None

@@ -14,9 +14,10 @@ from stamphunt.judge.content_store import ContentStore
 from stamphunt.judge.failure_guard import FailureGuard
 from stamphunt.judge.operation_index import keys
 from stamphunt.judge.operation_index.keys import MAX_RUN_PAGES, PAGE_RECORDS
-from stamphunt.judge.operation_index.merge import ENTRY_LIMIT, RunMerge, fits_in_run, select_merge
+from stamphunt.judge.operation_index.merge import FileMerge, fits_in_run, select_merge
 from stamphunt.judge.operation_index.runs import RunReader, encode_run
 from stamphunt.judge.protocol import RangeFile
+from stamphunt.judge.sorted_runs import NO_KEY
 from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.model.layout import Layout
 from stamphunt.model.records import RECORD_DTYPE
@@ -68,7 +69,7 @@ class OperationIndex(FailureGuard):
         self._entry_count = 0
         self._piece_ends = [0]  # the buffer is sorted between these indexes
         self._start = self._end = 0  # the positions that the buffer covers
-        self._merge: RunMerge | None = None
+        self._merge: FileMerge | None = None
         self.files = list(files)
 
     def add_records(self, position: int, records: RecordArray) -> None:
@@ -100,7 +101,7 @@ class OperationIndex(FailureGuard):
         if self._merge is None:
             if not (runs := select_merge(self.files[: len(self.files) - absorbable_count])):
                 return False
-            self._merge = RunMerge(self._store, runs, temporary_path)
+            self._merge = FileMerge(self._store, runs, temporary_path)
         runs = self._merge.runs
         if runs[-1] not in self.files:  # the buffer has absorbed it after all
             self.close()
@@ -199,7 +200,7 @@ class OperationIndex(FailureGuard):
             and run.entry_count + self._entry_count <= self._buffer_entries
             and fits_in_run(run.start, self._end)
         ):
-            [entries] = RunReader(self._store, run.file).read_ranges([(0, ENTRY_LIMIT)])
+            [entries] = RunReader(self._store, run.file).read_ranges([(0, NO_KEY)])
             page_offset = self._start // PAGE_RECORDS - run.start // PAGE_RECORDS
             self._buffer[: self._entry_count] += page_offset << 1
             self._buffer[self._entry_count : self._entry_count + len(entries)] = entries

@@ -18,7 +18,7 @@ from stamphunt.judge.content_store import ContentStore, DamagedFileError
 from stamphunt.judge.protocol import StoredFile
 from stamphunt.model.arrays import Int64Array
 
-_BLOCK_VALUES = 4096
+BLOCK_VALUES = 4096
 _LENGTH_BYTES = 4
 
 
@@ -32,8 +32,8 @@ class RunWriter:
 
     def add_values(self, values: Int64Array) -> None:
         """`values` ascend, and are larger than all earlier ones."""
-        for start in range(0, len(values), _BLOCK_VALUES):
-            block = values[start : start + _BLOCK_VALUES]
+        for start in range(0, len(values), BLOCK_VALUES):
+            block = values[start : start + BLOCK_VALUES]
             differences = np.zeros_like(block)
             np.subtract(block[1:], block[:-1], out=differences[1:])
             planes = differences.view(np.uint8).reshape(-1, 8).T.tobytes()

@@ -38,8 +38,13 @@ DIRTY = 512  # the address is in the dirty list
 EXCLUSIVE_SHIFT = 10  # the higher bits are the node of the exclusive operation, or 0
 IN_HEAP = ACTIVE | -1 << EXCLUSIVE_SHIFT
 
+ROW_ADDRESS, ROW_VALUE, ROW_STATE = range(3)
 ROW_WIDTH = 3
 STORED_FIELDS = (h.KEY, h.BEGIN, h.LAST_BEGIN, h.APPLIED, h.ORDERED)
+# The offsets of their values from the version's first row.
+_STORED_KEY, _STORED_BEGIN, _STORED_LAST_BEGIN, _STORED_APPLIED, _STORED_ORDERED = range(
+    ROW_VALUE, len(STORED_FIELDS) * ROW_WIDTH, ROW_WIDTH
+)
 PREFETCH_DISTANCE = 24
 
 
@@ -182,22 +187,22 @@ def load_rows(heap_array: Int64Array, slot_array: Int64Array, row_array: Int64Ar
     while row < end:
         if row + PREFETCH_DISTANCE * ROW_WIDTH < end:
             prefetch_slot(slots, rows[row + PREFETCH_DISTANCE * ROW_WIDTH])
-        address = rows[row]
+        address = rows[row + ROW_ADDRESS]
         slot = find_slot(slots, address)
-        slots[slot + SLOT_CHANGED] = rows[row + 2] >> FLAG_BITS
+        slots[slot + SLOT_CHANGED] = rows[row + ROW_STATE] >> FLAG_BITS
         if row + ROW_WIDTH == end or rows[row + ROW_WIDTH] != address:
-            slots[slot + SLOT_VALUE] = rows[row + 1]
-            slots[slot + SLOT_FLAGS] = rows[row + 2] & FLAG_MASK
+            slots[slot + SLOT_VALUE] = rows[row + ROW_VALUE]
+            slots[slot + SLOT_FLAGS] = rows[row + ROW_STATE] & FLAG_MASK
             row += ROW_WIDTH
             continue
         block = _attach_block(heap, slots, slot)
-        while row < end and rows[row] == address:
-            stamp, flags = rows[row + 1], rows[row + 2] & FLAG_MASK
-            version = versions.create_version(heap, block, stamp, flags, rows[row + ROW_WIDTH + 1])
-            heap[version + h.LAST_BEGIN] = rows[row + 2 * ROW_WIDTH + 1]
-            versions.set_applied(heap, block, version, rows[row + 3 * ROW_WIDTH + 1])
-            if rows[row + 4 * ROW_WIDTH + 1] != h.NEVER:
-                versions.set_ordered(heap, block, version, rows[row + 4 * ROW_WIDTH + 1])
+        while row < end and rows[row + ROW_ADDRESS] == address:
+            stamp, flags = rows[row + _STORED_KEY], rows[row + ROW_STATE] & FLAG_MASK
+            version = versions.create_version(heap, block, stamp, flags, rows[row + _STORED_BEGIN])
+            heap[version + h.LAST_BEGIN] = rows[row + _STORED_LAST_BEGIN]
+            versions.set_applied(heap, block, version, rows[row + _STORED_APPLIED])
+            if rows[row + _STORED_ORDERED] != h.NEVER:
+                versions.set_ordered(heap, block, version, rows[row + _STORED_ORDERED])
             row += len(STORED_FIELDS) * ROW_WIDTH
 
 
@@ -239,15 +244,16 @@ def store_rows(
             # The row of a block that is not idle lacks its state, so it must be written again.
             heap[value + h.IS_DIRTY] = not versions.is_block_idle(heap, value)
         if not flags & ACTIVE or heap[value + h.IS_DIRTY]:
-            rows[row], rows[row + 1], rows[row + 2] = address, value, changed | flags & FLAG_MASK
+            rows[row + ROW_ADDRESS], rows[row + ROW_VALUE] = address, value
+            rows[row + ROW_STATE] = changed | flags & FLAG_MASK
             row += ROW_WIDTH
             continue
         link = heap[value + h.APPLIED_LIST + h.NEXT]
         while link != value + h.APPLIED_LIST:
             version = link - h.BLOCK_LINK
             for field in STORED_FIELDS:
-                rows[row], rows[row + 1] = address, heap[version + field]
-                rows[row + 2] = changed | heap[version + h.FLAGS]
+                rows[row + ROW_ADDRESS], rows[row + ROW_VALUE] = address, heap[version + field]
+                rows[row + ROW_STATE] = changed | heap[version + h.FLAGS]
                 row += ROW_WIDTH
             link = heap[link + h.NEXT]
     slots[DIRTY_COUNT] = 0

@@ -162,8 +162,9 @@ class JudgeState:
             stamps = np.empty(capacity, np.int64)
             count = cache.export_states(self.heap, self.slots, addresses, read, columns, stamps)
             if count <= capacity:
-                offsets = np.concatenate(([0], columns[2]))
-                return BlockStates(addresses, columns[0], columns[1], offsets, stamps[:count])
+                changed_positions, flags, ends = columns
+                offsets = np.concatenate(([0], ends))
+                return BlockStates(addresses, changed_positions, flags, offsets, stamps[:count])
             capacity = count
 
     def get_writer_nodes(self) -> Int64Array:

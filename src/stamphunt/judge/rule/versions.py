@@ -445,12 +445,20 @@ def observe_version(heap: Words, block: int, version: int, read: int) -> None:
 
 
 @kernel
-def restore_version(heap_array: Int64Array, block: int, tombstone: Int64Array) -> None:
+def restore_version(
+    heap_array: Int64Array,
+    block: int,
+    stamp: int,
+    flags: int,
+    last_begin: int,
+    expiry: int,
+    successor: int,
+) -> None:
     """Recreate a retired version from its TOMBSTONE_FIELDS, so that it can take a late outcome."""
-    heap, values = get_words(heap_array), get_words(tombstone)
-    version = create_version(heap, block, values[1], values[2], values[3])
-    heap[version + h.EXPIRY] = values[4]
-    heap[version + h.SUCCESSOR] = values[5]
+    heap = get_words(heap_array)
+    version = create_version(heap, block, stamp, flags, last_begin)
+    heap[version + h.EXPIRY] = expiry
+    heap[version + h.SUCCESSOR] = successor
 
 
 @kernel
