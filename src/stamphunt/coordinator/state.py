@@ -13,6 +13,7 @@ STATE_KEY = "coordinator/state"
 class CoordinatorState(Struct, kw_only=True):
     # The phases that have begun, in order, with their run seconds.
     phase_begin_seconds: dict[RunPhase, float] = field(default_factory=lambda: {"starting": 0.0})
+    continuation_index: int = 0  # of the run that this state belongs to
     load_end_unix_time: float | None = None  # for `time_to_verdict_seconds` only
     drain: DrainEvidence | None = None
     expired_steps: dict[str, str] = {}  # by step: what it was waiting for at its deadline
