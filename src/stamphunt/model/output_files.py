@@ -8,6 +8,7 @@ VERDICT_FILE = "verdict.json"
 EVIDENCE_FILE = "evidence.json"
 FINISH_REQUEST_FILE = "finish-requested"
 RETIRED_FILE = "retired"  # says why the run's history no longer describes the store
+CLEANING_FILE = "cleaning"  # exists while `stamphunt clean` has not completed
 RESERVE_FILE = ".reserve"
 STATE_VERSION_FILE = "coordinator.version"
 FINDINGS_FILE = "findings.jsonl"
