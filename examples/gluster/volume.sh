@@ -8,10 +8,15 @@ start_volume() {
   ip link set lo up
   ip address add 192.0.2.1/32 dev lo
   hostname localhost
+  mount -t tmpfs tmpfs /run
+  create_volume "$@"
+}
+
+# create_volume [BRICK_COUNT]: the same, once the address and a private /run exist.
+create_volume() {
   mkdir -p "$WORK"/{state,log,A,B} /var/lib/glusterd /var/log/glusterfs
   mount --bind "$WORK/state" /var/lib/glusterd
   mount --bind "$WORK/log" /var/log/glusterfs
-  mount -t tmpfs tmpfs /run
   mkdir /run/gluster
 
   local bricks=() index mount_point
@@ -26,8 +31,9 @@ start_volume() {
   glusterd --pid-file /run/glusterd.pid
   gluster --mode=script volume create v replica 3 "${bricks[@]}" force >/dev/null
   # Client caches would hide acknowledged writes, which the preflight check refuses.
-  gluster volume set v performance.strict-o-direct on performance.write-behind off \
-    performance.quick-read off performance.open-behind off performance.stat-prefetch off >/dev/null
+  gluster --mode=script volume set v performance.strict-o-direct on performance.write-behind off \
+    performance.quick-read off performance.open-behind off performance.stat-prefetch off \
+    ${VOLUME_OPTIONS:-} >/dev/null
   gluster volume start v >/dev/null
   for mount_point in A B; do
     glusterfs --volfile-server 192.0.2.1 --volfile-id v --direct-io-mode=enable \

@@ -1,15 +1,22 @@
 """Replicas that are plain files under one directory, with the store's paths and offsets."""
 
 import errno
+import itertools
 import os
+from collections.abc import Callable
 from pathlib import Path
 
 from stamphunt.model.arrays import ByteArray
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.run import RunSpec
 from stamphunt.targets.protocol import PAGE_SIZE, ReplicaUnavailableError
 
 
 class DirectoryReplicaFile:
-    def __init__(self, path: Path) -> None:
+    """Offset 0 is the first byte after `header_size`, which is a multiple of 4096."""
+
+    def __init__(self, path: Path, header_size: int = 0) -> None:
+        self._header_size = header_size
         self._is_direct = True
         try:
             self._descriptor = os.open(path, os.O_RDONLY | os.O_DIRECT)
@@ -20,7 +27,7 @@ class DirectoryReplicaFile:
             self._is_direct = False
 
     def get_size(self) -> int:
-        return os.fstat(self._descriptor).st_size
+        return max(0, os.fstat(self._descriptor).st_size - self._header_size)
 
     def get_identity(self) -> tuple[int, int]:
         status = os.fstat(self._descriptor)
@@ -28,19 +35,21 @@ class DirectoryReplicaFile:
 
     def find_data(self, offset: int) -> tuple[int, int] | None:
         try:
-            start = os.lseek(self._descriptor, offset, os.SEEK_DATA)
-            return start, os.lseek(self._descriptor, start, os.SEEK_HOLE)
+            start = os.lseek(self._descriptor, self._header_size + offset, os.SEEK_DATA)
+            end = os.lseek(self._descriptor, start, os.SEEK_HOLE)
+            return start - self._header_size, end - self._header_size
         except OSError as error:
             if error.errno != errno.ENXIO:  # lseek(2): no data at or after offset
                 raise
             return None
 
     def read_into(self, offset: int, buffer: ByteArray) -> int:
+        position = self._header_size + offset
         if not self._is_direct:
-            os.posix_fadvise(self._descriptor, offset, len(buffer), os.POSIX_FADV_DONTNEED)
+            os.posix_fadvise(self._descriptor, position, len(buffer), os.POSIX_FADV_DONTNEED)
         total = 0
         while total < len(buffer):
-            count = os.preadv(self._descriptor, [buffer[total:].data], offset + total)
+            count = os.preadv(self._descriptor, [buffer[total:].data], position + total)
             if count == 0:
                 break
             if self._is_direct and count % PAGE_SIZE:
@@ -79,3 +88,28 @@ class DirectoryReplicaReader:
             return os.pread(descriptor, length, offset)
         finally:
             os.close(descriptor)
+
+
+def require_own_directory(
+    spec: RunSpec, server_name: str, get_directory: Callable[[str], Path]
+) -> Path:
+    """Return the server's directory. Raises ConfigurationError if an earlier server has it too."""
+    directory = get_directory(server_name)
+    machine_indexes = spec.machine_indexes.get("server", [0] * len(spec.server_names))
+    machines = dict(zip(spec.server_names, machine_indexes, strict=False))
+    for name in itertools.takewhile(server_name.__ne__, machines):
+        if machines[name] == machines.get(server_name) and _is_same_directory(
+            directory, get_directory(name)
+        ):
+            raise ConfigurationError(
+                f"servers {name} and {server_name} have the same replica directory {directory}, "
+                "which is one copy and not two"
+            )
+    return directory
+
+
+def _is_same_directory(first: Path, second: Path) -> bool:
+    try:
+        return first.samefile(second)
+    except OSError:
+        return False

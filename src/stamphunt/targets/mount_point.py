@@ -5,10 +5,7 @@ import os
 from collections.abc import Callable
 from pathlib import Path, PurePosixPath
 
-# A directory on one of these may be a bare mount point, also if it is a bind mount.
-_LOCAL_FILE_SYSTEMS = frozenset(
-    {"autofs", "btrfs", "ext2", "ext3", "ext4", "f2fs", "overlay", "ramfs", "tmpfs", "xfs", "zfs"}
-)
+from stamphunt.targets.mount_table import find_mount_entry
 
 
 class NotMountedError(OSError):
@@ -54,16 +51,6 @@ class MountPoint:
             os.close(root)
 
 
-def get_file_system_type(device: int) -> str | None:
-    """Return the type of the mounted file system with `st_dev == device`, such as "fuse.mfs"."""
-    for line in Path("/proc/self/mountinfo").read_text(errors="replace").splitlines():
-        mount_fields, _, superblock_fields = line.partition(" - ")
-        _, _, numbers, *_ = mount_fields.split()
-        if numbers == f"{os.major(device)}:{os.minor(device)}":
-            return superblock_fields.split()[0]
-    return None
-
-
 def _is_remote_file_system(device: int) -> bool:
-    name = get_file_system_type(device)
-    return device != os.stat("/").st_dev and name is not None and name not in _LOCAL_FILE_SYSTEMS
+    entry = find_mount_entry(device)
+    return device != os.stat("/").st_dev and entry is not None and not entry.is_local

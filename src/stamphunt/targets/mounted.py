@@ -2,13 +2,16 @@
 
 import contextlib
 import itertools
+import logging
 import math
 import os
+import secrets
 import shutil
 from abc import abstractmethod
+from collections.abc import Iterator
 from functools import cached_property
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 from msgspec import Meta, Struct
 
@@ -17,17 +20,19 @@ from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import Scenario
 from stamphunt.model.units import format_size
 from stamphunt.runtime.disk import sync_directory
-from stamphunt.targets.directory import DirectoryReplicaReader
+from stamphunt.targets.directory import DirectoryReplicaReader, require_own_directory
 from stamphunt.targets.mount_point import NotMountedError
+from stamphunt.targets.mount_table import find_mount_entry, read_fstab_mount_points
 from stamphunt.targets.posix_client import PosixClient, SyncMode
-from stamphunt.targets.protocol import Session, Target, allocate_buffer
+from stamphunt.targets.protocol import PAGE_SIZE, Session, Target, allocate_buffer
 from stamphunt.targets.registry import get_options
-from stamphunt.targets.threaded import ThreadedSession, run_in_thread
+from stamphunt.targets.store_queries import call_in_threads
+from stamphunt.targets.threaded import ThreadedSession, WriteRefusedError, run_in_thread
+
+logger = logging.getLogger(__name__)
 
 # Absolute, because the machines of a run do not share a working directory.
 AbsolutePath = Annotated[str, Meta(pattern="^/")]
-
-_FSTAB_PATH = Path("/etc/fstab")
 
 
 class MountOptions(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -37,28 +42,36 @@ class MountOptions(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     queue_depth: Annotated[int, Meta(ge=1, le=1024)] = 16  # outstanding calls per client
 
 
-class MountedTarget(Target):
-    """Subclasses add the contract, the servers and the placement."""
-
-    replica_marker = ""  # a directory that exists in each replica directory while it is mounted
-
-    @abstractmethod
-    def get_replica_directory(self, server_index: int) -> Path: ...
+class MountClientTarget(Target):
+    """Subclasses add the contract, the servers, the placement and the replica readers."""
 
     def check_mount(self, mount: Path) -> None:
         """Raise ConfigurationError if `mount` is evidently not the store. May block."""
         if not os.path.isdir(mount):
             raise ConfigurationError(f"mount {mount} is not an accessible directory")
-        for path in _read_fstab_mount_points():
+        for path in read_fstab_mount_points():
             if mount.resolve().is_relative_to(path) and not os.path.ismount(path):
                 raise ConfigurationError(
-                    f"mount {mount} is a bare mount point: {_FSTAB_PATH} lists {path}, "
+                    f"mount {mount} is a bare mount point: /etc/fstab lists {path}, "
                     "but nothing is mounted there"
                 )
 
+    def require_whole_blocks(self, setting: str, extent_size: int) -> None:
+        """Raise ConfigurationError if a block would span two extents."""
+        if extent_size % (unit_size := max(self.context.spec.layout.block_size, PAGE_SIZE)):
+            raise ConfigurationError(
+                f"{setting} is {extent_size} bytes, which is not a multiple of {unit_size}, so "
+                "some blocks would be stored in two parts"
+            )
+
+    @cached_property
+    def options(self) -> Any:
+        """The keys of [target], as an instance of `options_type`."""
+        return get_options(self.context.spec.scenario)
+
     @cached_property
     def mounts(self) -> list[Path]:
-        return [Path(mount) for mount in get_options(self.context.spec.scenario).mounts]
+        return [Path(mount) for mount in self.options.mounts]
 
     @classmethod
     def get_distinct_client_count(cls, scenario: Scenario) -> int:
@@ -72,12 +85,31 @@ class MountedTarget(Target):
         return options.mounts[client_index % len(options.mounts)]
 
     async def create_files(self) -> None:
-        await run_in_thread(self._create_files)
+        layout = self.context.spec.layout
+        mount = await run_in_thread(self._select_creation_mount)
+        directory = mount / layout.directory
+
+        def create_file(file_index: int) -> None:
+            path = mount / layout.get_path(file_index)
+            with (
+                _report_creation_error(f"{path} with file_size = {format_size(layout.file_size)}"),
+                path.open("ab") as stream,
+            ):
+                stream.truncate(layout.file_size)
+                os.fsync(stream.fileno())
+
+        with _report_creation_error(directory):
+            await run_in_thread(lambda: _check_space(self.context.spec, mount))
+            await run_in_thread(lambda: directory.mkdir(exist_ok=True))
+            await call_in_threads(create_file, range(layout.file_count + 1))
+            await call_in_threads(sync_directory, [directory, mount])
 
     async def remove_files(self) -> None:
         def remove_directories() -> None:
             for mount in self.mounts:
-                shutil.rmtree(mount / self.context.spec.layout.directory, ignore_errors=True)
+                if os.path.lexists(directory := mount / self.context.spec.layout.directory):
+                    with contextlib.suppress(FileNotFoundError):  # a cached name
+                        shutil.rmtree(directory)
 
         await run_in_thread(remove_directories)
 
@@ -88,48 +120,41 @@ class MountedTarget(Target):
         if len(spec.machine_names) > 1:
             machine_index = spec.machine_indexes["client"][self.context.index]
             description += f" of machine {spec.machine_names[machine_index]}"
+        await run_in_thread(lambda: self.check_mount(mount))
         await run_in_thread(lambda: self._read_last_block(client_index, description))
+        await run_in_thread(lambda: _check_block_size(spec.layout.block_size, mount))
         return description
+
+    async def probe_new_file(self, client_index: int) -> bool:
+        try:
+            return await run_in_thread(lambda: self._access_new_file(client_index))
+        except (OSError, WriteRefusedError) as error:
+            logger.warning("client %d cannot use a new file: %r", client_index, error)
+            return False
 
     async def open_session(self, client_index: int, session_id: int) -> Session:
         spec = self.context.spec
-        queue_depth = get_options(spec.scenario).queue_depth
+        queue_depth = self.options.queue_depth
         return ThreadedSession(self._create_client(client_index), spec.layout, queue_depth)
 
-    def open_replica(self, server_index: int) -> DirectoryReplicaReader:
-        spec, root = self.context.spec, self.get_replica_directory(server_index)
-        machine_indexes = spec.machine_indexes.get("server", [0] * len(spec.server_names))
-        for index in range(server_index):
-            if machine_indexes[index] == machine_indexes[server_index] and _is_same_directory(
-                root, self.get_replica_directory(index)
-            ):
-                raise ConfigurationError(
-                    f"servers {spec.server_names[index]} and {spec.server_names[server_index]} "
-                    f"have the same replica directory {root}, which is one copy and not two"
-                )
-        return DirectoryReplicaReader(root, self.replica_marker)
-
     def _create_client(self, client_index: int) -> PosixClient:
-        options: MountOptions = get_options(self.context.spec.scenario)
+        options: MountOptions = self.options
         mount = self.mounts[client_index % len(self.mounts)]
         return PosixClient(mount, options.sync, options.direct_io)
 
-    def _create_files(self) -> None:
-        layout = self.context.spec.layout
-        path = mount = self._select_creation_mount()
+    def _access_new_file(self, client_index: int) -> bool:
+        mount = self.mounts[client_index % len(self.mounts)]
+        path = f"{self.context.spec.layout.directory}/new-{secrets.token_hex(8)}"
+        data, buffer = allocate_buffer(PAGE_SIZE).data, allocate_buffer(PAGE_SIZE).data
+        data[:] = secrets.token_bytes(PAGE_SIZE)
+        (mount / path).touch(exist_ok=False)
         try:
-            _check_space(self.context.spec, mount)
-            path = mount / layout.directory
-            path.mkdir(exist_ok=True)
-            for file_index in range(layout.file_count + 1):
-                path = mount / layout.get_path(file_index)
-                with path.open("ab") as stream:
-                    stream.truncate(layout.file_size)
-                    os.fsync(stream.fileno())
-            for path in (mount / layout.directory, mount):
-                sync_directory(path)
-        except OSError as error:
-            raise ConfigurationError(f"cannot create {path}: {error.strerror}") from error
+            with contextlib.closing(self._create_client(client_index)) as client:
+                client.write(path, 0, data)
+                client.read_into(path, 0, buffer)
+        finally:
+            (mount / path).unlink()
+        return buffer == data
 
     def _select_creation_mount(self) -> Path:
         """Prefer a real mount: if another one is bare, the preflight then finds it empty."""
@@ -159,13 +184,50 @@ class MountedTarget(Target):
         except OSError as error:
             raise ConfigurationError(
                 f"cannot read {path} through {description} with block_size={layout.block_size} and "
-                f"direct_io={get_options(self.context.spec.scenario).direct_io}: {error.strerror}"
+                f"direct_io={self.options.direct_io}: {error.strerror}"
             ) from error
         if count != layout.block_size:
             raise ConfigurationError(
                 f"the mounts do not show the same files: {description} lacks {path}, which was "
                 "created through another mount. Is it a bare mount point?"
             )
+
+
+class MountedTarget(MountClientTarget):
+    """A mounted store whose servers hold plain copies of the files, each under one directory."""
+
+    replica_marker = ""  # a directory that exists in each replica directory while it is mounted
+
+    @abstractmethod
+    def get_replica_directory(self, server_index: int) -> Path: ...
+
+    def open_replica(self, server_index: int) -> DirectoryReplicaReader:
+        spec = self.context.spec
+        if server_index < len(spec.server_names):
+            require_own_directory(
+                spec,
+                spec.server_names[server_index],
+                lambda name: self.get_replica_directory(spec.server_names.index(name)),
+            )
+        return DirectoryReplicaReader(self.get_replica_directory(server_index), self.replica_marker)
+
+
+@contextlib.contextmanager
+def _report_creation_error(description: object) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise ConfigurationError(f"cannot create {description}: {error.strerror}") from error
+
+
+def _check_block_size(block_size: int, mount: Path) -> None:
+    entry = find_mount_entry(mount.stat().st_dev)
+    if entry and (limit := entry.get_max_request_size()) and block_size > limit:
+        raise ConfigurationError(
+            f"block_size = {format_size(block_size)} is too large for mount {mount}: its client "
+            f"splits calls at {format_size(limit)}, so concurrent writes would tear a block. "
+            f"Use a block_size of at most {format_size(limit)}"
+        )
 
 
 def _check_space(spec: RunSpec, mount: Path) -> None:
@@ -181,22 +243,3 @@ def _check_space(spec: RunSpec, mount: Path) -> None:
             f"too little space: mount {mount} has {format_size(available)} free, and the prefill "
             f"and the load may allocate {format_size(required)}"
         )
-
-
-def _read_fstab_mount_points() -> list[Path]:
-    try:
-        rows = [line.split() for line in _FSTAB_PATH.read_text(errors="replace").splitlines()]
-    except OSError:
-        return []
-    return [
-        Path(row[1].replace("\\040", " ")).resolve()
-        for row in rows
-        if len(row) > 1 and not row[0].startswith("#") and row[1].startswith("/")
-    ]
-
-
-def _is_same_directory(first: Path, second: Path) -> bool:
-    try:
-        return first.samefile(second)
-    except OSError:
-        return False

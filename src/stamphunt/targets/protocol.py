@@ -204,7 +204,14 @@ class Target(ABC):
         return f"client {client_index}"
 
     async def remove_files(self) -> None:
-        """Remove what `create_files` created. Called only after a failed preflight."""
+        """Remove the run's directory, after a failed preflight and for `stamphunt clean`."""
+
+    async def probe_new_file(self, client_index: int) -> bool:
+        """Return whether the client can create, write, read and remove a new file of the run.
+
+        That proves that the store is usable, when none of the run's files can be read.
+        """
+        return False
 
     async def fence_session(self, session_id: int) -> bool:
         """Like `Session.fence_write`, for every write of a session whose process is dead."""

@@ -21,7 +21,10 @@ def load_adapter(name: str) -> type[Target]:
             f"target.adapter={name!r} is not installed; the installed adapters are "
             + ", ".join(sorted(installed.names))
         )
-    entry_point = installed[name]
+    # A plugin keeps its name when stamphunt gains a built-in adapter with the same one.
+    entry_point = min(
+        installed.select(name=name), key=lambda item: item.module.startswith("stamphunt.")
+    )
     try:
         adapter = entry_point.load()
     except (ImportError, AttributeError) as error:

@@ -1,0 +1,110 @@
+#!/usr/bin/env bash
+# Starts a throwaway replica-3 GlusterFS volume, runs a command, and removes the volume.
+#
+#   sudo [SERVER_COUNT=6] [VOLUME_OPTIONS='KEY VALUE...'] examples/gluster/store.sh COMMAND...
+#
+# The command sees the mounts /run/store/A and /run/store/B, and /run/store/hooks.toml.
+# Packages: glusterfs-server glusterfs-client xfsprogs attr. See docs/real-stores.md.
+set -euo pipefail
+. "$(dirname "$(realpath "$0")")/../common.sh"
+. "$EXAMPLES/gluster/volume.sh"
+
+SERVER_COUNT=${SERVER_COUNT:-6}
+
+start_store() {
+  create_volume "$SERVER_COUNT"
+  # The client ID of geo-replication, to which the volume shows its shards.
+  mkdir "$WORK/shards"
+  glusterfs --volfile-server "$ADDRESS" --volfile-id v --client-pid=-1 --entry-timeout=0 \
+    "$WORK/shards"
+}
+
+get_server_pid() { get_brick_pid "$1"; }
+get_server_name() { echo "$ADDRESS:$WORK/disk$1/brick"; }
+get_server_number() { sed 's|.*/disk\([0-9]*\)/brick.*|\1|' <<<"$1"; }
+
+# glusterd refuses a command while another one runs, and many while a brick is down.
+run_gluster() { wait_until gluster --mode=script "$@"; }
+
+# `gluster volume start v force` would also start the bricks that other faults hold down.
+hook_restart() {
+  local name=${WORK//\//-}-disk$1-brick
+  is_server_running "$1" || glusterfsd --volfile-server "$ADDRESS" --volfile-id "v.$ADDRESS.${name#-}" \
+    --pid-file "/run/gluster/vols/v/$ADDRESS$name.pid" --process-name brick \
+    $(grep -ohm1 -e '-S [^ ]*\.socket.*listen-port=[0-9]*' "$WORK/log/bricks/${name#-}.log") \
+    >/dev/null 2>&1
+  wait_until is_brick_connected "$1"
+}
+
+hook_heal() { timeout 5 gluster volume heal v || true; }
+
+is_brick_connected() {
+  local mount_point translator
+  for mount_point in A B; do
+    translator=$(awk -v path="$WORK/disk$1/brick" '$1 == "volume" { name = $2 }
+      $2 == "remote-subvolume" && $3 == path { print name }' "$WORK/$mount_point/.meta/graphs/active/volfile")
+    grep -qs '^connected = 1' "$WORK/$mount_point/.meta/graphs/active/$translator/private" || return
+  done
+}
+
+# Print the name of a brick on a new disk.
+create_brick() (
+  flock 9
+  local disks=("$WORK"/disk*.img)
+  create_disk ${#disks[@]} 512M
+  get_server_name ${#disks[@]}
+) 9>"$WORK/disks.lock"
+
+# has_migration_ended ARGUMENT...: the arguments of `gluster volume`, without "status".
+has_migration_ended() { [[ $(gluster volume "$@" status) =~ completed|failed\ |stopped ]]; }
+
+# A rebalance stops when a replica set loses its quorum.
+run_rebalance() {
+  gluster volume rebalance v start force && wait_until has_migration_ended rebalance v &&
+    [[ $(run_gluster volume rebalance v status | tee /dev/stderr) == *completed* ]]
+}
+
+command_add_brick() {
+  run_gluster volume add-brick v "$(create_brick)" "$(create_brick)" "$(create_brick)" force
+  wait_until run_rebalance
+}
+
+command_replace_brick() {
+  local brick
+  brick=$(create_brick)
+  run_gluster volume replace-brick v "$(get_server_name "$1")" "$brick" commit force
+  wait_until is_brick_connected "$(get_server_number "$brick")"
+}
+
+# Moves the files off the server's replica set. The empty bricks stay in the volume.
+command_drain_bricks() {
+  local first=$(($1 / 3 * 3)) number bricks=()
+  for number in $first $((first + 1)) $((first + 2)); do bricks+=("$(get_server_name $number)"); done
+  run_gluster volume remove-brick v "${bricks[@]}" start
+  wait_until has_migration_ended remove-brick v "${bricks[@]}"
+  run_gluster volume remove-brick v "${bricks[@]}" stop
+}
+
+# Moves the files off the server's replica set, and back.
+command_rebalance() (
+  flock 9
+  command_drain_bricks "$1"
+  wait_until run_rebalance
+) 9>"$WORK/rebalance.lock"
+
+# change_byte FILE OFFSET: invert one byte of one replica, and print the name of its server.
+change_byte() {
+  local path=$1 offset=$2 shard_size copy
+  if [[ $(gluster volume get v features.shard) =~ \ on\ *$ ]]; then
+    shard_size=$(gluster volume get v features.shard-block-size | awk 'END { print $2 }' |
+      numfmt --from=iec --suffix=B | tr -d B)
+    ((offset < shard_size)) ||
+      path=.shard/$(cd "$WORK/A" && getfattr --only-values -n glusterfs.gfid.string "$1" | tr -d '\0').$((offset / shard_size))
+    offset=$((offset % shard_size))
+  fi
+  copy=$(find "$WORK"/disk*/brick/"$path" -size +0 -print -quit)
+  invert_byte "$copy" "$offset"
+  get_server_name "$(get_server_number "$copy")"
+}
+
+run_main "$@"

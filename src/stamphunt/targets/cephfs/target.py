@@ -1,0 +1,141 @@
+"""An extent is a RADOS object, and its servers are the acting set of its placement group."""
+
+import re
+from collections.abc import Sequence
+from pathlib import Path
+
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.placement import UNKNOWN_EXTENT, ExtentId, ExtentLocation, ExtentState
+from stamphunt.model.scenario import Contract, Scenario
+from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.shared_call import SharedCall
+from stamphunt.targets.cephfs import cluster
+from stamphunt.targets.cephfs.cluster import FileLayout, OsdMap
+from stamphunt.targets.cephfs.mapping import compute_placement_group, hash_object_name
+from stamphunt.targets.cephfs.objects import ObjectReader, format_object_key
+from stamphunt.targets.extents import ExtentTarget
+from stamphunt.targets.mounted import AbsolutePath, MountClientTarget, MountOptions
+from stamphunt.targets.registry import get_options
+from stamphunt.targets.store_queries import query_in_threads
+from stamphunt.targets.threaded import run_in_thread
+
+# mon_osd_down_out_interval, 600 s by default, and a minute to recover.
+_HEAL_WINDOW_SECONDS = 660.0
+
+
+class CephFsOptions(MountOptions, frozen=True, kw_only=True):
+    osd_directories: list[AbsolutePath] = []  # entry N is the `osd_data` of osd.N
+    osd_template: AbsolutePath = "/var/lib/ceph/osd/ceph-{id}"  # the same for the other OSDs
+
+
+class CephFsTarget(ExtentTarget, MountClientTarget):
+    options_type = CephFsOptions
+
+    def __init__(self, context: NodeContext) -> None:
+        super().__init__(context)
+        self._query_osd_map = SharedCall(lambda: run_in_thread(cluster.query_osd_map))
+        # A file keeps its layout and its inode number, so later queries need no metadata server.
+        self._layout: FileLayout | None = None
+        self._inodes: dict[int, int] = {}  # by file index
+
+    @classmethod
+    def get_contract(cls, scenario: Scenario) -> Contract:
+        mount, osd_map = Path(get_options(scenario).mounts[0]), _require_osd_map(scenario)
+        pool = osd_map.pools[_require_layout(mount).pool]
+        if not pool.has_plain_copies:
+            raise _describe_unsupported(f"pool {pool.pool_name} is not a replicated pool")
+        return Contract(
+            heal_window=_HEAL_WINDOW_SECONDS,
+            replica_count=pool.size,
+            min_durable_copies=pool.min_size,
+        )
+
+    @classmethod
+    def get_server_names(cls, scenario: Scenario) -> list[str]:
+        return _require_osd_map(scenario).osd_names
+
+    def check_mount(self, mount: Path) -> None:
+        self.require_whole_blocks("the layout's object_size", _require_layout(mount).object_size)
+
+    async def get_extent_blocks(self) -> int:
+        return (await self._get_layout()).object_size // self.context.spec.layout.block_size
+
+    async def locate_extents(self, extents: Sequence[ExtentId]) -> list[ExtentLocation]:
+        get_path = self.context.spec.layout.get_path
+        self._inodes |= await query_in_threads(
+            lambda file_index: (self.mounts[0] / get_path(file_index)).stat().st_ino,
+            {extent.file_index for extent in extents} - self._inodes.keys(),
+        )
+        layout, osd_map = await self._get_layout(), await self._query_osd_map()
+        return [
+            locate_object(osd_map, layout, f"{self._inodes[file_index]:x}.{object_index:08x}")
+            if file_index in self._inodes
+            else UNKNOWN_EXTENT
+            for file_index, object_index in extents
+        ]
+
+    def open_server(self, server_name: str) -> ObjectReader:
+        options: CephFsOptions = self.options
+        if not (match := re.fullmatch(r"osd\.(\d+)", server_name)):
+            raise ConfigurationError(f'server {server_name!r} is not named like "osd.7"')
+        if (osd_id := int(match[1])) < len(options.osd_directories):
+            return ObjectReader(Path(options.osd_directories[osd_id]))
+        return ObjectReader(Path(options.osd_template.replace("{id}", str(osd_id))))
+
+    async def get_server_host(self, server_name: str) -> str:
+        return await run_in_thread(lambda: cluster.query_osd_host(server_name))
+
+    async def _get_layout(self) -> FileLayout:
+        if self._layout is None:
+            layout = self.context.spec.layout
+            path = self.mounts[0] / layout.get_path(layout.file_count)
+            self._layout = await run_in_thread(lambda: cluster.read_file_layout(path))
+        return self._layout
+
+
+def locate_object(osd_map: OsdMap, layout: FileLayout, name: str) -> ExtentLocation:
+    pool, name_hash = osd_map.pools[layout.pool], hash_object_name(layout.namespace, name)
+    group = f"{pool.pool_id}.{compute_placement_group(name_hash, pool.pg_num):x}"
+    servers = osd_map.acting_sets[group]
+    return ExtentLocation(
+        servers,
+        ExtentState.PLACED if servers else ExtentState.LOST,
+        format_object_key(pool.pool_id, group, name_hash, layout.namespace, name),
+    )
+
+
+def _require_osd_map(scenario: Scenario) -> OsdMap:
+    mount = Path(get_options(scenario).mounts[0])
+    _require_layout(mount)
+    try:
+        osd_map, cluster_id = cluster.query_osd_map(), cluster.read_cluster_id(mount)
+    except OSError as error:
+        raise ConfigurationError(f"cannot query the cluster of mount {mount}: {error}") from error
+    if cluster_id != osd_map.cluster_id:
+        raise ConfigurationError(
+            f"mount {mount} belongs to cluster {cluster_id}, but the program ceph reaches cluster "
+            f"{osd_map.cluster_id}; set CEPH_CONF"
+        )
+    return osd_map
+
+
+def _require_layout(mount: Path) -> FileLayout:
+    try:
+        layout = cluster.read_inherited_layout(mount)
+    except OSError as error:
+        raise ConfigurationError(
+            f"mount {mount} has no attribute ceph.dir.layout: {error.strerror}. Is it a bare mount "
+            "point? A mounted subdirectory of CephFS needs a layout of its own"
+        ) from error
+    if layout.stripe_count != 1:
+        raise _describe_unsupported(f"the layout has stripe_count={layout.stripe_count}, not 1")
+    if not re.fullmatch(r"[\w.-]*", layout.namespace, re.ASCII):
+        raise _describe_unsupported(f"the layout has pool_namespace={layout.namespace!r}")
+    return layout
+
+
+def _describe_unsupported(cause: str) -> ConfigurationError:
+    return ConfigurationError(
+        f"the adapter cannot compare the replicas: {cause}; adapter = 'posix' with "
+        "contract.compare_replicas = false judges the reads"
+    )

@@ -1,0 +1,126 @@
+"""An extent is a chunk. The master says where it is, and each chunkserver's files are read."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated, Literal
+
+from msgspec import Meta, structs
+
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.placement import (
+    HOLE_EXTENT,
+    UNKNOWN_EXTENT,
+    ExtentId,
+    ExtentLocation,
+    ExtentState,
+)
+from stamphunt.model.scenario import Contract, Scenario
+from stamphunt.targets.directory import require_own_directory
+from stamphunt.targets.extents import ExtentTarget
+from stamphunt.targets.moosefs.chunks import ChunkReader, list_locked_directories
+from stamphunt.targets.moosefs.master import CHUNK_SIZE, FileChunks, query_chunks, query_goal
+from stamphunt.targets.mounted import AbsolutePath, MountClientTarget, MountOptions
+from stamphunt.targets.registry import get_options
+from stamphunt.targets.store_queries import query_in_threads
+
+# The master visits each chunk once per CHUNKS_LOOP_MIN_TIME, 300 s by default. It may delete an
+# outdated copy on one visit, and replace it on the next.
+_HEAL_WINDOW_SECONDS = 660.0
+_FILES_PER_QUERY = 128
+
+_ServerName = Annotated[str, Meta(pattern=r"^\d+\.\d+\.\d+\.\d+:\d+$")]
+
+
+class MooseFsOptions(MountOptions, frozen=True, kw_only=True):
+    # The directories of each chunkserver's mfshdd.cfg, by the address that the master reports.
+    chunkservers: dict[_ServerName, AbsolutePath | list[AbsolutePath]] = {}
+    # The same for chunkservers that join, with {host} and {port} replaced.
+    chunk_directories: list[AbsolutePath] = []
+    # "all" expects every chunk on each of `chunkservers`, whatever the master lists.
+    placement: Literal["master", "all"] = "master"
+
+
+class MooseFsTarget(ExtentTarget, MountClientTarget):
+    options_type = MooseFsOptions
+
+    @classmethod
+    def get_contract(cls, scenario: Scenario) -> Contract:
+        mount = Path(get_options(scenario).mounts[0])
+        if not (replica_count := _require_goal(mount) or scenario.contract.replica_count):
+            raise ConfigurationError(
+                f"mount {mount} has a named storage class, so contract.replica_count is required"
+            )
+        return Contract(
+            heal_window=_HEAL_WINDOW_SECONDS,
+            replica_count=replica_count,
+            min_durable_copies=1,  # a write is acknowledged as long as one copy is left
+            repairs_corruption=True,  # a copy with a wrong checksum is replaced
+        )
+
+    @classmethod
+    def get_server_names(cls, scenario: Scenario) -> list[str]:
+        names = list(get_options(scenario).chunkservers)
+        if not names and scenario.contract.compare_replicas is not False:
+            raise ConfigurationError(
+                'target.chunkservers is required, such as { "10.0.0.1:9422" = "/mnt/hd1" }, '
+                "unless contract.compare_replicas = false"
+            )
+        return names
+
+    def check_mount(self, mount: Path) -> None:
+        _require_goal(mount)
+
+    async def get_extent_blocks(self) -> int:
+        return CHUNK_SIZE // self.context.spec.layout.block_size
+
+    async def locate_extents(self, extents: Sequence[ExtentId]) -> list[ExtentLocation]:
+        layout = self.context.spec.layout
+        extent_paths = [self.mounts[0] / layout.get_path(item.file_index) for item in extents]
+        paths = tuple(dict.fromkeys(extent_paths))
+        starts = range(0, len(paths), _FILES_PER_QUERY)
+        pages = await query_in_threads(
+            query_chunks, [paths[start : start + _FILES_PER_QUERY] for start in starts]
+        )
+        files = {path: chunks for page in pages.values() for path, chunks in page.items()}
+        return [
+            self._get_location(files[path], item.extent_index) if path in files else UNKNOWN_EXTENT
+            for path, item in zip(extent_paths, extents, strict=True)
+        ]
+
+    def open_server(self, server_name: str) -> ChunkReader:
+        if directories := self._get_directories(server_name):
+            require_own_directory(
+                self.context.spec,
+                server_name,
+                lambda name: min(self._get_directories(name), default=Path("/")),
+            )
+        if unlisted := list_locked_directories(server_name) - set(map(Path.resolve, directories)):
+            raise ConfigurationError(
+                f"chunkserver {server_name} stores chunks in {sorted(map(str, unlisted))}, which "
+                "target.chunkservers does not list for it"
+            )
+        return ChunkReader(directories)
+
+    def _get_directories(self, server_name: str) -> list[Path]:
+        options: MooseFsOptions = self.options
+        host, _, port = server_name.rpartition(":")
+        names = options.chunkservers.get(server_name) or [
+            template.replace("{host}", host).replace("{port}", port)
+            for template in options.chunk_directories
+        ]
+        return [Path(name) for name in ([names] if isinstance(names, str) else names)]
+
+    def _get_location(self, chunks: FileChunks, chunk_index: int) -> ExtentLocation:
+        location = chunks.get(chunk_index, HOLE_EXTENT)
+        if self.options.placement == "all" and location.state == ExtentState.PLACED:
+            return structs.replace(location, servers=tuple(self.options.chunkservers))
+        return location
+
+
+def _require_goal(mount: Path) -> int | None:
+    try:
+        return query_goal(mount)
+    except OSError as error:
+        raise ConfigurationError(
+            f"cannot query mount {mount} as MooseFS. Is it a bare mount point? {error}"
+        ) from error

@@ -1,0 +1,59 @@
+"""What this machine's mount tables say about a file system."""
+
+import os
+from dataclasses import dataclass
+from pathlib import Path
+
+_FSTAB_PATH = Path("/etc/fstab")
+_MOUNTINFO_PATH = Path("/proc/self/mountinfo")
+_LOCAL_TYPES = frozenset(
+    {"autofs", "btrfs", "ext2", "ext3", "ext4", "f2fs", "overlay", "ramfs", "tmpfs", "xfs", "zfs"}
+)
+_SIZE_OPTIONS = ("max_read", "rsize", "wsize")  # of FUSE, NFS, SMB and the CephFS kernel client
+_GLUSTERFS_REQUEST_SIZE = 128 << 10
+_MOOSEFS_BLOCK_SIZE = 64 << 10
+
+
+@dataclass(frozen=True)
+class MountEntry:
+    type: str  # such as "xfs" or "fuse.glusterfs"
+    source: str
+    options: list[str]
+
+    @property
+    def is_local(self) -> bool:
+        """A directory on such a file system may be a bare mount point, even as a bind mount."""
+        return self.type in _LOCAL_TYPES
+
+    def get_max_request_size(self) -> int | None:
+        """Return the size above which the client is known to split a call into several requests."""
+        pairs = [option.partition("=") for option in self.options]
+        sizes = [int(value) for name, _, value in pairs if name in _SIZE_OPTIONS]
+        if self.type == "fuse.glusterfs":
+            sizes.append(_GLUSTERFS_REQUEST_SIZE)
+        if self.type == "fuse.mfs" or self.source.startswith("mfs#"):
+            sizes.append(_MOOSEFS_BLOCK_SIZE)
+        return min(sizes, default=None)
+
+
+def find_mount_entry(device: int) -> MountEntry | None:
+    """Return the mounted file system whose files have `st_dev == device`. See proc(5)."""
+    for line in _MOUNTINFO_PATH.read_text(errors="replace").splitlines():
+        mount_fields, _, superblock_fields = line.partition(" - ")
+        _, _, device_numbers, *_ = mount_fields.split()
+        if device_numbers == f"{os.major(device)}:{os.minor(device)}":
+            type_name, source, options = superblock_fields.split(" ", 2)
+            return MountEntry(type_name, source.replace("\\043", "#"), options.split(","))
+    return None
+
+
+def read_fstab_mount_points() -> list[Path]:
+    try:
+        rows = [line.split() for line in _FSTAB_PATH.read_text(errors="replace").splitlines()]
+    except OSError:
+        return []
+    return [
+        Path(row[1].replace("\\040", " ")).resolve()
+        for row in rows
+        if len(row) > 1 and not row[0].startswith("#") and row[1].startswith("/")
+    ]
