@@ -36,7 +36,7 @@ def require_root(*programs):
         pytest.skip(f"needs {', '.join(missing)}")
 
 
-def enter_namespaces(request, *programs):
+def enter_namespaces(request, *programs, launcher=UNSHARE):
     """Return True inside the namespaces. Outside, run the test there and return False."""
     if os.environ.get(_MARKER_VARIABLE):
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
@@ -46,7 +46,7 @@ def enter_namespaces(request, *programs):
     options = ["-q", "-n0", "-p", "no:cacheprovider"]
     options.append(f"--basetemp={request.getfixturevalue('tmp_path') / 'inner'}")
     result = subprocess.run(
-        [*UNSHARE, sys.executable, "-m", "pytest", *options, request.node.nodeid],
+        [*launcher, sys.executable, "-m", "pytest", *options, request.node.nodeid],
         cwd=REPOSITORY,
         env={**environment, _MARKER_VARIABLE: "1"},
         capture_output=True,

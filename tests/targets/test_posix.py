@@ -12,9 +12,9 @@ from stamphunt.targets.directory import DirectoryReplicaReader
 from stamphunt.targets.posix_client import PosixClient
 from stamphunt.targets.protocol import BlockStatus, ReplicaUnavailableError, allocate_buffer
 from stamphunt.targets.threaded import ThreadedSession
+from stamphunt.testing.requests import BLOCK_SIZE, run_requests
 from tests.support.namespaces import enter_namespaces, mount_tmpfs
 from tests.support.nodes import create_spec
-from tests.support.targets import BLOCK_SIZE, run_requests
 
 UNKNOWN, OK, REFUSED = BlockStatus
 LAYOUT = create_spec([]).layout

@@ -1,16 +1,21 @@
 """Each set-up error stops the run with its cause, and leaves nothing in the store."""
 
 import os
+import random
+import subprocess
+import sys
+import time
 
 import pytest
 
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.scenario import KIB, MIB
-from stamphunt.targets.gluster import parse_graph
 from stamphunt.targets.posix_client import PosixClient
 from stamphunt.targets.registry import load_adapter
+from stamphunt.testing.harness import start_harness
 from tests.support.namespaces import enter_namespaces, mount_tmpfs, run_volume_function
-from tests.support.targets import create_target_spec, start_target_rig
+from tests.support.real_stores import SHARDED, STORE_DIRECTORY, enter_store, read_example
+from tests.support.targets import create_target_spec
 
 
 @pytest.fixture
@@ -23,7 +28,7 @@ def store(tmp_path):
 async def prepare_store(directory, mounts, adapter="posix", workload=None, **options):
     options["mounts"] = [str(mount) for mount in mounts]
     spec = create_target_spec(adapter, options, heal_window=0.2, **(workload or {}))
-    async with start_target_rig(spec, directory) as harness:
+    async with start_harness(spec, directory) as harness:
         await harness.control.prepare()
         return await harness.control.get_placement()
 
@@ -35,7 +40,7 @@ async def check_refusal(expected, directory, mounts, **arguments):
 
 
 async def test_store_without_replica_access_has_an_empty_replica_set(tmp_path, store):
-    assert (await prepare_store(tmp_path, [store], servers=["a", "b"])).replica_sets == [[]]
+    assert (await prepare_store(tmp_path, [store], servers=["a", "b", "c"])).replica_sets == [[]]
 
 
 async def test_template_names_the_replica_directories(tmp_path, store):
@@ -56,7 +61,7 @@ async def test_different_directories_are_refused_before_any_write(tmp_path, stor
 
 async def test_mount_point_of_fstab_must_be_mounted(tmp_path, store, monkeypatch):
     (tmp_path / "fstab").write_text(f"# comment\nserver:/v {store} nfs defaults 0 0\n")
-    monkeypatch.setattr("stamphunt.targets.mounted._FSTAB_PATH", tmp_path / "fstab")
+    monkeypatch.setattr("stamphunt.targets.mount_table._FSTAB_PATH", tmp_path / "fstab")
     await check_refusal("bare mount point", tmp_path, [store])
 
 
@@ -119,29 +124,83 @@ async def test_too_little_space_is_refused(tmp_path, store):
 
 
 def test_unknown_adapter_lists_the_installed_ones():
-    with pytest.raises(ConfigurationError, match=r"gluster, memory, posix, reference"):
+    with pytest.raises(
+        ConfigurationError, match=r"cephfs, gluster, memory, moosefs, posix, reference"
+    ):
         load_adapter("absent")
 
 
-def format_graph(replicate_option="", top_type="cluster/distribute"):
-    clients = "".join(
-        f"volume v-client-{index}\n    type protocol/client\n    option remote-host h{index}\n"
-        f"    option remote-subvolume /data/brick\nend-volume\n\n"
-        for index in (0, 1, 5)
-    )
-    return (
-        f"{clients}volume v-replicate-0\n    type cluster/replicate\n{replicate_option}"
-        "    subvolumes v-client-0 v-client-1 v-client-5\nend-volume\n\n"
-        f"volume v\n    type {top_type}\n    subvolumes v-replicate-0\nend-volume\n"
-    )
+def test_plugin_keeps_the_name_of_a_built_in_adapter(tmp_path, monkeypatch):
+    (metadata := tmp_path / "plugin-1.dist-info").mkdir()
+    (metadata / "entry_points.txt").write_text("[stamphunt.adapters]\nmoosefs = plugin:Plugin\n")
+    (tmp_path / "plugin.py").write_text("from stamphunt.targets.posix import PosixTarget as Plugin")
+    monkeypatch.setattr("sys.path", [*sys.path, str(tmp_path)])
+    assert load_adapter.__wrapped__("moosefs") is load_adapter("posix")
 
 
-def test_arbiter_brick_is_no_replica():
-    volume = parse_graph(format_graph("    option arbiter-count 1\n"))
-    assert volume.bricks == ["h0:/data/brick", "h1:/data/brick", "h5:/data/brick"]
-    assert volume.replica_sets == {"v-replicate-0": volume.bricks[:2]}
+async def test_client_that_splits_blocks_is_refused(tmp_path, store, monkeypatch):
+    write = PosixClient.write
+
+    def write_in_parts(client, path, offset, data):
+        for start in range(0, len(data), 16 * KIB):
+            time.sleep(random.random() / 100)
+            write(client, path, offset + start, data[start : start + 16 * KIB])
+        return len(data)
+
+    monkeypatch.setattr(PosixClient, "write", write_in_parts)
+    expected = "block_size = 64 KiB is larger than what the store writes atomically"
+    await check_refusal(expected, tmp_path, [store], workload={"block_size": 64 * KIB})
 
 
-def test_sharded_volume_is_refused():
-    with pytest.raises(ConfigurationError, match="sharded"):
-        parse_graph(format_graph(top_type="features/shard"))
+@pytest.mark.parametrize(("store_name", "limit"), [("gluster", 128), ("moosefs", 64)])
+async def test_block_above_the_request_size_is_refused(request, tmp_path, store_name, limit):
+    if not enter_store(request, store_name, SERVER_COUNT=3):
+        return
+    target = read_example(store_name)["target"] | {"mounts": [STORE_DIRECTORY / "A"]}
+    for options in (target, {"mounts": target["mounts"]}):
+        workload = {"block_size": 2 * limit * KIB}
+        await check_refusal(f"splits calls at {limit} KiB", tmp_path, workload=workload, **options)
+    await prepare_store(tmp_path, workload={"block_size": limit * KIB}, **target)
+
+
+@pytest.mark.parametrize("variables", [{"SERVER_COUNT": 6}, {"SERVER_COUNT": 3, **SHARDED}])
+async def test_posix_is_refused_on_bricks_without_whole_files(request, tmp_path, variables):
+    if not enter_store(request, "gluster", **variables):
+        return
+    bricks = [f"{STORE_DIRECTORY}/disk{index}/brick" for index in range(3)]
+    for file_size in (MIB, 4 * MIB, 8 * MIB, 16 * MIB):
+        await check_refusal(
+            "must hold whole files",
+            tmp_path,
+            [STORE_DIRECTORY / "A"],
+            workload={"file_size": file_size, "file_count": 32},
+            replica_directories=bricks,
+        )
+
+
+async def test_distributed_shards_need_a_mount_that_shows_them(request, tmp_path):
+    if not enter_store(request, "gluster", **SHARDED):
+        return
+    mounts = [STORE_DIRECTORY / "A"]
+    for options in ({}, {"shard_mount": f"{STORE_DIRECTORY}/B"}):
+        await check_refusal("--client-pid=-1", tmp_path, mounts, adapter="gluster", **options)
+
+
+async def test_wrong_chunkserver_directories_are_refused(request, tmp_path):
+    if not enter_store(request, "moosefs"):
+        return
+    chunkservers = read_example("moosefs")["target"]["chunkservers"]
+    first, second, *_ = chunkservers
+    swapped = chunkservers | {first: chunkservers[second], second: chunkservers[first]}
+    options = {"adapter": "moosefs", "chunkservers": swapped}
+    await check_refusal("does not list for it", tmp_path, [STORE_DIRECTORY / "A"], **options)
+    await check_refusal("bare mount point", tmp_path, [tmp_path / "bare"], **options)
+
+
+async def test_file_size_above_the_limit_of_ext4_is_refused(request, tmp_path, store):
+    if not enter_namespaces(request, "mkfs.ext4"):
+        return
+    subprocess.run(["mkfs.ext4", "-q", tmp_path / "image", "64M"], check=True)
+    subprocess.run(["mount", "-o", "loop", tmp_path / "image", store], check=True)
+    workload = {"file_size": 4 << 50, "prefill_fraction": 0}
+    await check_refusal("file_size = 4 PiB: File too large", tmp_path, [store], workload=workload)
