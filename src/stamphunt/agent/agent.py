@@ -2,7 +2,6 @@
 
 import asyncio
 import secrets
-import signal
 from collections.abc import Awaitable, Callable
 from functools import cache
 from typing import Any
@@ -15,11 +14,10 @@ from stamphunt.agent.stall_probe import StallProbe
 from stamphunt.agent.supervisor import Supervisor
 from stamphunt.faults.executor import FaultExecutor
 from stamphunt.faults.host_config import HostConfig
+from stamphunt.model.exit_codes import STOP_SIGNALS
 from stamphunt.model.run import METADATA_PROCESS
 from stamphunt.runtime.context import NodeContext, start_listening
 from stamphunt.targets.registry import load_adapter
-
-STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
 _INJECTION_CHUNK_BYTES = 16 << 20
 

@@ -43,7 +43,8 @@ def launch_nodes(cluster_file: Path) -> None:
         for machine in cluster.machines
     }
     nodes: dict[str, subprocess.Popen[bytes]] = {}
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    for number in (signal.SIGINT, signal.SIGTERM):  # a background job inherits SIGINT as ignored
+        signal.signal(number, signal.default_int_handler)
     try:
         for name, command in commands.items():
             nodes[name] = _start_node(command)

@@ -11,7 +11,6 @@ from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 from stamphunt.agent import protocol
-from stamphunt.agent.agent import STOP_SIGNALS
 from stamphunt.agent.spawner import set_parent_death_signal
 from stamphunt.deployment.announcement import Announcement, Announcer
 from stamphunt.deployment.cluster_file import Cluster, load_cluster
@@ -21,6 +20,7 @@ from stamphunt.deployment.warmup import load_all_kernels
 from stamphunt.faults.host_config import HostConfig, load_host_config
 from stamphunt.faults.validation import check_faults
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.exit_codes import STOP_SIGNALS
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.roles import ROLES
 from stamphunt.model.run import RunSpec
