@@ -25,7 +25,6 @@ from stamphunt.audit.worker.sources import create_handle
 from stamphunt.journal.settings import Settings
 from stamphunt.model.histogram import get_percentile_ms
 from stamphunt.model.scenario import CheckerSettings, Scenario, WorkloadSettings
-from tests.support.audit import ManualTimeline
 from tests.support.history_cluster import (
     WINDOW_WRITES,
     HistoryCluster,
@@ -47,7 +46,7 @@ class Scrubber:
 
     def __init__(self, cluster):
         self._layout = cluster.spec.layout
-        self._judges = Judges(self._layout, cluster.history, ManualTimeline(0))
+        self._judges = Judges(self._layout, cluster.history)
         self._set_indexes = itertools.cycle(range(SET_COUNT))
         self.round_count = 0
 
@@ -64,14 +63,14 @@ class Scrubber:
             _, scope = await judges.plan_batch(
                 Scope(files, units), generation, SCRUB_BLOCKS, SCRUB_BLOCKS, False
             )
-            fence = await judges.take_generation()
+            end_generation = await judges.take_generation()
             root = Ranges(scope.ranges.starts[:1], scope.ranges.ends[-1:])
             requests = [
                 protocol.ExpectedRequest(
                     create_handle(slot * len(judges.shards) + shard),
                     shard,
-                    generation.positions[shard],
-                    fence.positions[shard],
+                    generation[shard],
+                    end_generation[shard],
                     scope,
                     TREE_KEY,
                     root,

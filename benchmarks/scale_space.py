@@ -33,9 +33,9 @@ from benchmarks.support.simulated_store import (
     SimulatedStore,
 )
 from stamphunt.audit.auditor import Auditor
+from stamphunt.audit.evidence.investigator import Investigator
 from stamphunt.audit.scope import Ranges
 from stamphunt.audit.warmup import load_kernels
-from stamphunt.audit.worker.investigator import Investigator
 from stamphunt.findings.collector import FindingCollector
 from stamphunt.journal.settings import Settings
 from stamphunt.judge.protocol import EXPORT_CHECKPOINT
@@ -103,13 +103,14 @@ class SimulatedRun:
     async def start_auditor(self):
         """Yield a new auditor and its ledger of findings."""
         context, history = self.cluster.context, self.cluster.history
-        arguments = ManualTimeline(HEAL_WINDOW_SECONDS), self.store.get_placement
-        investigator = Investigator(context, history, *arguments)
+        faults = ManualTimeline(HEAL_WINDOW_SECONDS)
+        investigator = Investigator(context, history, faults)
         journal = self.cluster.journal
         collector = FindingCollector(context, history, journal, investigator.investigate)
         task = asyncio.create_task(collector.run())
         try:
-            yield Auditor(context, history, collector, investigator, *arguments), collector.ledger
+            auditor = Auditor(context, history, collector, investigator, faults, is_durable=False)
+            yield auditor, collector.ledger
         finally:
             task.cancel()
 

@@ -17,7 +17,7 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
-from stamphunt.audit.protocol import Handle, ScanRequest
+from stamphunt.audit.protocol import Handle, ScanOptions, ScanRequest
 from stamphunt.audit.scanner.replica import scan_replica
 from stamphunt.audit.scanner.scan import Scan
 from stamphunt.audit.scope import ALL_UNITS, Ranges, Scope
@@ -70,7 +70,8 @@ def create_replica(directory: Path, size: int) -> Layout:
 
 def run_scanner(directory: Path, layout: Layout, queue_depth: int) -> tuple[float, float]:
     scope = Scope(Ranges.from_files(layout, layout.file_blocks), ALL_UNITS)
-    scan = Scan(layout, ScanRequest(Handle(0, 0), scope, True, queue_depth, False))
+    options = ScanOptions(queue_depth=queue_depth, skip_holes=True)
+    scan = Scan(layout, ScanRequest(Handle(0, 0), scope, 0, options))
     start, start_cpu = time.monotonic(), time.process_time()
     with ThreadPoolExecutor(queue_depth) as executor:
         uvloop.run(scan_replica(scan, DirectoryReplicaReader(directory), executor))
@@ -123,7 +124,7 @@ async def measure_final_audit(directory: Path, size: int, repeats: int) -> dict[
                 await asyncio.to_thread(os.fsync, stream.fileno())
         for _ in range(repeats):
             limit = await asyncio.to_thread(read_plainly, paths)
-            traffic_bytes = cluster.auditor.get_progress().traffic_bytes
+            cluster.start_coordinator(is_durable=False)
             start = time.monotonic()
             audit = cluster.start_task(cluster.run_final())
             await asyncio.sleep(0)
@@ -132,7 +133,7 @@ async def measure_final_audit(directory: Path, size: int, repeats: int) -> dict[
             seconds = time.monotonic() - start
             progress = await audit
             assert progress.is_complete and cluster.ledger.count == 0
-            traffic_bytes = progress.traffic_bytes - traffic_bytes
+            traffic_bytes = progress.traffic_bytes
             for key, value in {
                 "final audit: replicas, seconds": seconds,
                 "final audit: fio plain read, seconds": limit,

@@ -12,6 +12,7 @@ from stamphunt.audit.protocol import INSPECT_FILES
 from stamphunt.audit.scanner.scan import ScanService
 from stamphunt.audit.scope import NO_ADDRESSES
 from stamphunt.model.placement import Placement
+from stamphunt.targets.placement_service import PlacementService
 from tests.support.nodes import create_context
 
 SERVER_COUNT = 400
@@ -68,6 +69,7 @@ class SimulatedStore:
             for context in contexts:
                 ScanService(context, partial(self._read_scope, context.name))
                 context.network.register(INSPECT_FILES, lambda *_: [])
+                PlacementService(context, self)
                 context.network.listen(context.name)
             is_listening.set()
             await asyncio.to_thread(is_stopped.wait)
@@ -91,4 +93,5 @@ class SimulatedStore:
         is_stored = scope.ranges.contains(addresses) & ~np.isin(addresses, lost)
         scan.add_entries(addresses[is_stored], contents[is_stored])
         block_count = scope.select_prefilled(scan.layout).count_blocks() or int(is_stored.sum())
+        scan.count_read_blocks = lambda end: np.array([block_count])
         scan.read_bytes = block_count * scan.layout.block_size

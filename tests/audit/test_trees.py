@@ -23,11 +23,19 @@ def test_scope_equals_brute_force(seed):
     placement = Placement([[], [], []], unit_blocks, -(-file_blocks // unit_blocks), table)
     blocks = np.concatenate([make_address(index, 0) + np.arange(file_blocks) for index in range(4)])
     selected = blocks[random.random(len(blocks)) < random.choice([0.1, 0.9, 1])]
-    scope = Scope(Ranges.from_addresses(selected), Units.from_placement(placement, table[0]))
+    units = Units(
+        unit_blocks, placement.units_per_file, len(table), np.flatnonzero(table == table[0])
+    )
+    scope = Scope(Ranges.from_addresses(selected), units)
     expected = selected[placement.get_set_indexes(selected) == table[0]]
     assert scope.get_addresses().tolist() == expected.tolist()
     assert blocks[scope.contains(blocks)].tolist() == expected.tolist()
     assert scope.count_blocks() == len(expected)
+    by_member = np.bincount(units.get_member_indexes(expected), minlength=len(units.members))
+    assert units.count_by_member(scope.ranges).tolist() == by_member.tolist()
+    others = blocks[random.random(len(blocks)) < 0.7]
+    common = scope.ranges.intersect(Ranges.from_addresses(others))
+    assert common.get_addresses().tolist() == np.intersect1d(selected, others).tolist()
     count = int(random.integers(0, len(expected) + 1))
     end = scope.find_end(count)
     assert scope.clip(0, end).get_addresses().tolist() == expected[:count].tolist()

@@ -1,6 +1,7 @@
 """A real journal, judges, scanners and auditor around replica directories that a test controls."""
 
 import asyncio
+import dataclasses
 import errno
 import itertools
 import os
@@ -12,18 +13,21 @@ import numpy as np
 from msgspec import structs
 
 from stamphunt.audit.auditor import Auditor
+from stamphunt.audit.evidence.investigator import Investigator
 from stamphunt.audit.expected.service import serve_expected_trees
 from stamphunt.audit.scanner.readback import serve_readback
 from stamphunt.audit.scanner.replica import serve_scanner
 from stamphunt.audit.warmup import load_kernels
-from stamphunt.audit.worker.investigator import Investigator
+from stamphunt.audit.worker.service import AuditWorker
 from stamphunt.findings.collector import FindingCollector
+from stamphunt.findings.content_changes import ContentChangeFilter
 from stamphunt.journal.client import JournalClient
 from stamphunt.journal.node import run_journal
 from stamphunt.judge import warmup
 from stamphunt.judge.client import HistoryClient
 from stamphunt.judge.service import JudgeService
 from stamphunt.model.content import FIRST_CLIENT_WRITER, PREFILL_STAMP, make_stamp
+from stamphunt.model.health import ReplicaSetHealth
 from stamphunt.model.layout import make_address, split_address
 from stamphunt.model.placement import Placement
 from stamphunt.model.records import RECORD_DTYPE, RecordKind, make_control_record
@@ -35,7 +39,9 @@ from stamphunt.model.scenario import (
     WorkloadSettings,
 )
 from stamphunt.model.timeline import FaultEvent
+from stamphunt.runtime.metrics import Metrics
 from stamphunt.stamp.kernels import fill_range
+from stamphunt.targets.control import serve_target_control
 from stamphunt.targets.directory import DirectoryReplicaReader
 from stamphunt.targets.protocol import BlockStatus
 from tests.support.nodes import create_context, create_spec, start_metadata_store
@@ -50,8 +56,10 @@ class ManualTimeline:
     def __init__(self, heal_window):
         self._heal_window = heal_window
         self._origin = time.monotonic()
+        self.health = ReplicaSetHealth(heal_window, {})
         self.events = []
         self.unreported_servers = []
+        self.on_refresh = lambda: None
 
     def get_time(self):
         return time.monotonic() - self._origin
@@ -63,34 +71,39 @@ class ManualTimeline:
         return self.events
 
     async def refresh(self):
+        self.on_refresh()
         while self.unreported_servers:
             self.begin_fault(self.unreported_servers.pop())
 
-    def begin_fault(self, server):
-        self.events.append(
-            FaultEvent(
-                id=str(len(self.events)),
-                action="kill",
-                role="server",
-                index=server,
-                node=f"server-{server}",
-                begin_seconds=self.get_time(),
-                heal_window_seconds=self._heal_window,
-            )
-        )
+    def begin_fault(self, index, role="server"):
+        self._add_event(action="kill", role=role, index=index, begin_seconds=self.get_time())
+
+    def add_stall(self, begin_seconds, end_seconds):
+        times = {"begin_seconds": begin_seconds, "end_seconds": end_seconds}
+        self._add_event(action="stall", role="machine", index=0, **times)
 
     def end_faults(self):
-        self.events = [
-            structs.replace(event, end_seconds=event.end_seconds or self.get_time())
-            for event in self.events
-        ]
+        for index, event in enumerate(self.events):
+            if event.end_seconds is None:
+                self.events[index] = structs.replace(event, end_seconds=self.get_time())
+                self.health.apply_event(self.events[index])
+
+    def _add_event(self, **fields):
+        node, event_id = f"{fields['role']}-{fields['index']}", str(len(self.events))
+        event = FaultEvent(id=event_id, node=node, heal_window_seconds=self._heal_window, **fields)
+        self.events.append(event)
+        self.health.apply_event(event)
 
 
 class _ReplicaFile:
     def __init__(self, store, server, file_index, file):
         self._store, self._server, self._file_index, self._file = store, server, file_index, file
-        self.get_size, self.find_data, self.close = file.get_size, file.find_data, file.close
-        self.get_identity = file.get_identity
+        self.get_size, self.get_identity, self.close = file.get_size, file.get_identity, file.close
+
+    def find_data(self, offset):
+        if self._server in self._store.servers_without_holes:
+            return (offset, self.get_size()) if offset < self.get_size() else None
+        return self._file.find_data(offset)
 
     def read_into(self, offset, buffer):
         size = self._store.layout.block_size
@@ -124,11 +137,28 @@ class _Session:
         store, size = self._store, self._store.layout.block_size
         for index, address in enumerate(batch.addresses.tolist()):
             start, end = batch.offsets[index : index + 2].tolist()
-            store.read_back_counts[self._host] += end - start
-            if data := store.serve_read(address, end - start):
+            file_index = split_address(address)[0]
+            if file_index == store.layout.file_count:
+                batch.statuses[start:end] = store.serves_probes
+                continue
+            if observation := store.file_observations.get((self._host, file_index)):
+                batch.file_observations[index] = observation
+                if observation.size <= store.layout.file_size:
+                    continue
+                if not batch.checks_file_sizes:
+                    del batch.file_observations[index]
+            if not batch.checks_file_sizes:
+                store.read_back_counts[self._host] += end - start
+            if self._host not in store.failing_hosts and (
+                data := store.serve_read(address, end - start)
+            ):
                 batch.buffer[start * size : end * size] = np.frombuffer(data, np.uint8)
                 batch.statuses[start:end] = BlockStatus.OK
-        on_complete(np.arange(len(batch.addresses)))
+        indexes = np.arange(len(batch.addresses))
+        if store.error_seconds and not batch.statuses.all():
+            asyncio.get_running_loop().call_later(store.error_seconds, on_complete, indexes)
+        else:
+            on_complete(indexes)
 
     def close(self):
         pass
@@ -143,6 +173,13 @@ class DirectoryStore:
         self.unreadable_blocks = []  # (server, address)
         self.before_replica_read = lambda server: None
         self.read_back_counts = Counter()
+        self.servers_without_holes = []
+        self.file_observations = {}  # by (client index, file index)
+        self.failing_hosts = []
+        self.error_seconds = 0.0  # how long a failing read takes
+        self.serves_probes = True
+        self.serves_new_files = False
+        self.answers_placement = True
         for server in set(itertools.chain(*placement.replica_sets)):
             for file_index in range(layout.file_count):
                 path = self.get_path(server, file_index)
@@ -160,7 +197,14 @@ class DirectoryStore:
         return _Session(self, client_index)
 
     async def get_placement(self):
+        if not self.answers_placement:
+            raise OSError("the metadata server does not answer")
         return self.visible_placement
+
+    async def probe_new_file(self, client_index):
+        return self.serves_new_files
+
+    fence_session = check_client = None
 
     def serve_read(self, address, count):
         return self.read_bytes(self.placement.get_servers(address)[-1], address, count)
@@ -185,9 +229,9 @@ class DirectoryStore:
 
 
 class AuditCluster:
-    def __init__(self, directory, spec, placement):
+    def __init__(self, directory, spec, placement, store_type):
         self.directory, self.spec, self.layout = directory, spec, spec.layout
-        self.store = DirectoryStore(directory, spec.layout, placement)
+        self.store = store_type(directory, spec.layout, placement)
         self.faults = ManualTimeline(spec.contract.heal_window)
         self._processes = {}
         self._sequences = itertools.count(1)
@@ -196,17 +240,27 @@ class AuditCluster:
         for name in spec.endpoints:
             if name.partition("-")[0] in ("journal", "judge", "scanner", "bulk"):
                 self.start_process(name)
-        self.context = context = create_context(spec, "coordinator-0", directory)
-        self.journal = JournalClient(context)
-        self.history = HistoryClient(context, self.journal)
-        arguments = self.faults, self.store.get_placement
-        self.investigator = investigator = Investigator(context, self.history, *arguments)
+        self.context = self.store.context = create_context(spec, "coordinator-0", directory)
+        self.journal = JournalClient(self.context)
+        self.history = HistoryClient(self.context, self.journal)
+        self._tasks = []
+        self.start_coordinator()
+
+    def start_coordinator(self, is_durable=True):
+        """Replace all state that a coordinator keeps in memory."""
+        for task in self._tasks:
+            task.cancel()
+        context, history = dataclasses.replace(self.context, metrics=Metrics()), self.history
+        self.investigator = investigator = Investigator(context, history, self.faults)
+        changes = ContentChangeFilter(self.spec, history, self.faults, investigator.get_servers)
         self.collector = FindingCollector(
-            context, self.history, self.journal, investigator.investigate
+            context, history, self.journal, investigator.investigate, content_changes=changes
         )
         self.ledger = self.collector.ledger
-        self.auditor = Auditor(context, self.history, self.collector, investigator, *arguments)
-        self._tasks = [asyncio.create_task(self.collector.run())]
+        self.auditor = Auditor(
+            context, history, self.collector, investigator, self.faults, is_durable
+        )
+        self.start_task(self.collector.run())
 
     def start_process(self, name):
         context = create_context(self.spec, name, self.directory)
@@ -219,9 +273,13 @@ class AuditCluster:
             elif role == "judge":
                 service = JudgeService(context)
                 serve_expected_trees(context, service)
+                AuditWorker(context)
                 await service.run()
+            elif role == "scanner":
+                serve_scanner(context, self.store)
             else:
-                (serve_scanner if role == "scanner" else serve_readback)(context, self.store)
+                serve_readback(context, self.store)
+                serve_target_control(context, self.store)
 
         self._processes[name] = context, asyncio.create_task(run_process())
 
@@ -287,6 +345,16 @@ class AuditCluster:
         await self.auditor.run_final()
         return self.auditor.get_progress()
 
+    async def run_until_done(self, task):
+        """Advance the clock by one heal window after another until `task` has ended."""
+        while not (await asyncio.wait([task], timeout=0.3))[0]:
+            self.faults.advance(self.spec.contract.heal_window)
+        return task.result()
+
+    def count_comparisons(self):
+        """Return how many comparisons the coordinator has started, by worker."""
+        return self.auditor._environment.workers._started_counts
+
     def list_findings(self):
         """Return (kind, address, wrong servers) of each detailed finding, by address."""
         return [
@@ -310,6 +378,8 @@ async def start_cluster(
     file_blocks=512,
     prefill_fraction=0.5,
     heal_window=0.1,
+    compare_replicas=True,
+    store_type=DirectoryStore,
     **audit_settings,
 ):
     load_kernels()
@@ -329,7 +399,11 @@ async def start_cluster(
     spec = create_spec(
         [f"{role}-{index}" for role, count in counts.items() for index in range(count)],
         scenario,
-        Contract(heal_window=heal_window, late_write_window=heal_window),
+        Contract(
+            heal_window=heal_window,
+            late_write_window=heal_window,
+            compare_replicas=compare_replicas,
+        ),
         server_count,
     )
     unit_blocks = unit_blocks or file_blocks
@@ -339,7 +413,7 @@ async def start_cluster(
         -(-file_blocks // unit_blocks),
         np.arange(len(replica_sets)),
     )
-    cluster = AuditCluster(directory, spec, placement)
+    cluster = AuditCluster(directory, spec, placement, store_type)
     try:
         await cluster.prefill()
         yield cluster

@@ -1,40 +1,50 @@
 """The coordinator's entry point to the audit."""
 
-from collections.abc import Awaitable, Callable
+import asyncio
+from collections.abc import Coroutine
+from typing import Any
 
 from msgspec import Struct
 
-from stamphunt.audit.replica_sets import Topology
-from stamphunt.audit.worker.comparison import Comparator
-from stamphunt.audit.worker.final import FinalAudit
-from stamphunt.audit.worker.investigator import Investigator
+from stamphunt.audit.evidence.investigator import Investigator
+from stamphunt.audit.evidence.reporter import Reporter
+from stamphunt.audit.scheduler.comparator import Comparator
+from stamphunt.audit.scheduler.environment import AuditEnvironment
+from stamphunt.audit.scheduler.final import FinalAudit
+from stamphunt.audit.scheduler.heal_timer import HealTimer
+from stamphunt.audit.scheduler.late_heals import LateHealWatch
+from stamphunt.audit.scheduler.redundancy import RedundancyWatch
+from stamphunt.audit.scheduler.rounds import Rounds
+from stamphunt.audit.scheduler.worker_pool import WorkerPool
+from stamphunt.audit.scheduler.write_queues import WriteQueues
 from stamphunt.audit.worker.judges import Judges
-from stamphunt.audit.worker.reporter import Reporter
-from stamphunt.audit.worker.rounds import Rounds
 from stamphunt.findings.collector import FindingCollector
 from stamphunt.judge.client import HistoryClient
 from stamphunt.model.heal_times import HealTimes
-from stamphunt.model.placement import Placement
 from stamphunt.model.timeline import FaultEvent, FaultView
+from stamphunt.model.units import format_size
 from stamphunt.runtime.context import NodeContext
+from stamphunt.targets.registry import load_adapter
+
+_MAX_NAMED_SERVERS = 5
 
 
 class AuditProgress(Struct, kw_only=True):
     is_complete: bool = False  # the final audit has compared everything that it can reach
     is_waiting_for_heal_window: bool = False  # the final audit has begun, but reads nothing yet
-    fraction: float = 0.0  # of that wait, and afterwards of the blocks
+    waiting_for: str = ""  # what the final audit waits for now; empty while it advances
+    fraction: float = 0.0  # of the first heal window, and afterwards of the blocks
     seconds_left: float | None = None  # likewise
     scan_seconds: float = 0.0
     pending_reasons: list[str] = []  # with any, the verdict cannot be `pass`
-    # From the start of the final audit, these two add up to all blocks of all replicas, holes
-    # included. Before, the first counts the written blocks that rounds have compared.
-    replica_blocks_verified: int = 0
-    replica_blocks_holes: int = 0
-    replica_blocks_pending: int = 0
-    heal_times: HealTimes = HealTimes()
     warnings: list[str] = []  # for the user; they do not affect the verdict
-    waiting_for: str = ""  # what the final audit waits for now; empty while it advances
+    # From the start of the final audit, these three add up to all blocks of all replicas. Before,
+    # the first counts the written blocks that rounds have compared.
+    replica_blocks_verified: int = 0  # read and compared
+    replica_blocks_holes: int = 0  # compared without a read, because nothing is stored there
+    replica_blocks_pending: int = 0
     blocks_read_back: int = 0
+    heal_times: HealTimes = HealTimes()
     audited_bytes_by_server: dict[str, int] = {}  # really read, by rounds and the final audit
     round_count: int = 0
     traffic_bytes: int = 0  # to compare replicas; the read-back is not counted
@@ -48,84 +58,130 @@ class Auditor:
         collector: FindingCollector,
         investigator: Investigator,
         faults: FaultView,
-        get_placement: Callable[[], Awaitable[Placement]],
+        is_durable: bool = True,
     ) -> None:
+        """With `is_durable`, the final audit continues that of an earlier coordinator."""
         self._spec = spec = context.spec
         self._faults = faults
-        self._comparator = Comparator(
+        self._is_durable = is_durable
+        adapter = load_adapter(spec.scenario.target.adapter)
+        self._environment = environment = AuditEnvironment(
             context=context,
-            judges=Judges(spec.layout, history, faults),
-            topology=Topology(spec, faults, get_placement),
-            reporter=Reporter(spec, collector, investigator, faults),
             faults=faults,
+            judges=Judges(spec.layout, history),
+            locator=investigator.locator,
+            workers=WorkerPool(context),
+            reporter=Reporter(spec, collector, investigator, faults),
+            route_count=adapter.get_distinct_client_count(spec.scenario),
         )
-        self._rounds = Rounds(self._comparator)
+        self._heal_timer = HealTimer(environment, is_durable)
+        self._late_heals = LateHealWatch(environment, self._heal_timer)
+        self._redundancy = RedundancyWatch(environment)
+        self._comparator = Comparator(environment, self._late_heals)
+        self._writes = WriteQueues(
+            environment, self._heal_timer, investigator.set_settled_positions
+        )
+        self._rounds = Rounds(environment, self._comparator, self._writes)
         self._final: FinalAudit | None = None
-        traffic = self._comparator.statistics.traffic
+        traffic = environment.workers.statistics.traffic
         context.metrics.add_counter(
             "audit_traffic_bytes", "Bytes exchanged to compare replicas", lambda: traffic.byte_count
         )
         context.metrics.add_gauge(
             "audit_backlog_blocks",
             "Written blocks that wait for a round",
-            self._rounds.count_queued_blocks,
+            lambda: sum(queue.count_blocks() for queue in list(self._writes.queues.values())),
         )
 
     async def run_rounds(self) -> None:
         """Audit incrementally until cancelled."""
-        await self._rounds.run()
+        await self._run_with_watches(self._rounds.run())
 
     async def run_final(self, is_settled: bool = False) -> None:
         """Call after the last write. Returns when all is compared, or at the deadline.
 
         With `is_settled`, the caller knows that a heal window has passed since the last write or
-        fence was journaled, and the audit waits only for the heal windows of faults.
+        write fence was journaled, and the audit waits only for the heal windows of faults.
         """
-        self._final = FinalAudit(self._comparator)
-        await self._final.run(is_settled)
+        self._final = FinalAudit(
+            self._environment,
+            self._comparator,
+            self._late_heals,
+            self._redundancy,
+            self._is_durable,
+        )
+        await self._run_with_watches(self._final.run(is_settled))
 
     def get_unaudited_faults(self) -> list[FaultEvent]:
         """Return the server faults whose writes a round has yet to audit."""
-        return (
-            [] if self._final and self._final.is_complete else self._rounds.get_unaudited_faults()
-        )
+        is_audited = self._final is not None and self._final.is_complete
+        return [] if is_audited else self._rounds.get_unaudited_faults()
 
     def get_progress(self) -> AuditProgress:
-        statistics, layout = self._comparator.statistics, self._spec.layout
+        statistics = self._environment.workers.statistics
+        names = self._environment.locator.registry.get_names()
         progress = AuditProgress(
-            replica_blocks_verified=statistics.verified_blocks,
+            warnings=self._describe_missing_holes(),
+            replica_blocks_verified=self._rounds.verified_count,
+            replica_blocks_pending=self._count_compared_blocks()
+            * self._spec.contract.replica_count,
+            heal_times=self._heal_timer.get_heal_times(),
             audited_bytes_by_server={
-                name: statistics.audited_bytes[name] for name in self._spec.server_names
+                name: statistics.read_bytes.get(index, 0) for index, name in enumerate(names)
             },
-            round_count=statistics.round_count,
+            round_count=self._writes.generation_count,
             traffic_bytes=statistics.traffic.byte_count,
         )
-        if self._final is None or not self._final.sweeps:
-            copies = self._spec.contract.replica_count if self._spec.server_names else 0
-            progress.replica_blocks_pending = layout.file_count * layout.file_blocks * copies
         if self._final is not None:
             self._add_final_progress(progress, self._final)
         return progress
 
+    async def _run_with_watches(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        async with asyncio.TaskGroup() as group:
+            watches = self._late_heals, self._redundancy, self._heal_timer
+            tasks = [group.create_task(watch.run()) for watch in watches]
+            await coroutine
+            for task in tasks:
+                task.cancel()
+
+    def _count_compared_blocks(self) -> int:
+        """Return the number of blocks whose replicas the final audit has to compare."""
+        spec = self._spec
+        compares_replicas = spec.contract.compare_replicas and spec.server_names
+        return spec.layout.file_count * spec.layout.file_blocks if compares_replicas else 0
+
+    def _describe_missing_holes(self) -> list[str]:
+        if not (servers := sorted(self._environment.workers.statistics.sources_without_holes)):
+            return []
+        layout, registry = self._spec.layout, self._environment.locator.registry
+        names = ", ".join(map(registry.get_name, servers[:_MAX_NAMED_SERVERS]))
+        if len(servers) > _MAX_NAMED_SERVERS:
+            names += f" and {len(servers) - _MAX_NAMED_SERVERS} more"
+        return [
+            f"the file system of {names} reports never-written ranges as data and not as holes, "
+            "so the audit reads the files there at their nominal size: up to "
+            f"{format_size(layout.file_count * layout.file_size)} per copy"
+        ]
+
     def _add_final_progress(self, progress: AuditProgress, final: FinalAudit) -> None:
+        counts, resumed, layout = final.count_blocks(), final.resumed_counts, self._spec.layout
         progress.is_complete = final.is_complete
-        progress.pending_reasons = final.get_pending_reasons()
-        progress.replica_blocks_verified = total = done = 0
-        for sweep in final.sweeps:
-            pending = sweep.count_pending_blocks()
-            copies = 0 if sweep.is_read_back else len(sweep.replica_set.servers)
-            progress.replica_blocks_verified += (sweep.total_blocks - pending) * copies
-            progress.replica_blocks_pending += pending * copies
-            progress.blocks_read_back += sweep.read_back_count
-            total += sweep.total_blocks
-            done += sweep.total_blocks - pending
+        progress.waiting_for = final.describe_wait()
+        progress.pending_reasons = final.get_pending_reasons(counts)
+        progress.replica_blocks_verified = counts.replicas_read
+        progress.replica_blocks_holes = counts.replicas_skipped
+        progress.replica_blocks_pending -= counts.compared * self._spec.contract.replica_count
+        progress.blocks_read_back = counts.read_back
         now = self._faults.get_time() if final.end_seconds is None else final.end_seconds
         if final.scan_begin_seconds is not None:
+            total = self._count_compared_blocks() + layout.file_count * layout.file_blocks
+            done = counts.compared + counts.passed_by_read_back
             progress.scan_seconds = now - final.scan_begin_seconds
             progress.fraction = done / total
-            progress.seconds_left = progress.scan_seconds * (total - done) / done if done else None
+            if (new_count := done - resumed.compared - resumed.passed_by_read_back) > 0:
+                progress.seconds_left = progress.scan_seconds * (total - done) / new_count
         elif final.end_seconds is None:
             progress.is_waiting_for_heal_window = True
-            progress.seconds_left = max(0.0, final.first_due_seconds - now)
+            progress.seconds_left = max(0.0, final.get_first_due_time() - now)
             waited = now - final.begin_seconds
             progress.fraction = waited / (waited + progress.seconds_left) if waited else 0.0

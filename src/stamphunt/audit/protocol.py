@@ -1,4 +1,4 @@
-"""The messages between the auditor and the scanners, read-back processes and judges.
+"""The messages that the audit sends to the scanners, read-back processes and judges.
 
 A scan or a tree lives in a slot of the process that serves it, until it is released, replaced or
 expires. A request for one that is gone fails with RemoteError, and the auditor repeats the batch.
@@ -18,13 +18,22 @@ class Handle(Struct, frozen=True, array_like=True):
     nonce: int
 
 
+class ScanOptions(Struct, frozen=True, kw_only=True, array_like=True):
+    queue_depth: int = 1  # concurrent reads of a replica
+    skip_holes: bool = False  # ask the file system where data is, outside the prefilled ranges
+    keep_invalid_bytes: bool = False
+    may_end_early: bool = False  # to bound its memory and time; needed unless the scope is small
+    max_read_bytes: int | None = None  # another reason to end early
+    reads_single_blocks: bool = False  # read-back: so that a failing block fails no other
+    checks_file_sizes: bool = False  # read-back
+
+
 class ScanRequest(Struct, array_like=True):
     handle: Handle
     scope: Scope
-    skip_holes: bool  # ask the file system where data is, outside the prefilled ranges
-    queue_depth: int  # concurrent reads of a replica
-    keep_invalid_bytes: bool
-    may_end_early: bool = False  # to bound its memory; needed unless the scope is small
+    source_index: int  # the server to read, or the client whose route a read-back takes
+    options: ScanOptions
+    keys: list[str] = []  # of the extent of each of `scope.units.members`, if any has one
 
 
 class PollRequest(Struct, array_like=True):
@@ -35,20 +44,26 @@ class PollRequest(Struct, array_like=True):
 class ScanStatus(Struct, array_like=True):
     read_bytes: int
     end: int | None  # None while it runs; then the scope is scanned below this address
+    has_read_holes: bool  # the file system reports long ranges of zeros as data
 
 
 class ContentsRequest(Struct, array_like=True):
+    """The last request for a scan, which releases it."""
+
     handle: Handle
     addresses: Int64Array
-    is_last: bool  # also return the bytes that were kept, and release the scan
+    end: int  # `read_counts` covers the blocks below this address
 
 
 class Contents(Struct, array_like=True):
     contents: Int64Array
     invalid_bytes: dict[int, bytes]  # by address; the memory for them is bounded
+    read_counts: Int64Array  # the blocks that were read, for each of `scope.units.members`
+    file_defects: dict[int, int]  # read-back: content IDs with `Defect.FILE`, by address
 
 
 class FilesRequest(Struct, array_like=True):
+    server_index: int
     file_indexes: list[int]
     include_identities: bool
 

@@ -1,21 +1,23 @@
-"""Sets of blocks: sorted ranges, restricted to the placement units of one replica set.
+"""Sets of blocks: sorted address ranges, restricted to some extents.
 
-A scope names 2 PB in a few kilobytes, because its units are enumerated only on demand.
+A scope names 2 PB in a few kilobytes, because its extents are enumerated only on demand.
 """
 
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
 
 from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT, Layout
-from stamphunt.model.placement import Placement, compute_unit
+from stamphunt.model.placement import compute_unit
 
 ADDRESS_LIMIT = 1 << 62
 NO_ADDRESSES: Int64Array = np.zeros(0, np.int64)
 
 _RANGES_PER_STEP = 4096
+_MAX_LOOKUP_TABLE_SIZE = 1 << 16
 
 
 def expand_ranges(starts: Int64Array, counts: Int64Array) -> Int64Array:
@@ -71,6 +73,15 @@ class Ranges(Struct, array_like=True, eq=False):
         )
         return Ranges(np.maximum(self.starts[window], start), np.minimum(self.ends[window], end))
 
+    def intersect(self, other: "Ranges") -> "Ranges":
+        firsts = np.searchsorted(other.ends, self.starts, "right")
+        counts = np.searchsorted(other.starts, self.ends) - firsts
+        indexes = expand_ranges(firsts, counts)
+        return Ranges(
+            np.maximum(np.repeat(self.starts, counts), other.starts[indexes]),
+            np.minimum(np.repeat(self.ends, counts), other.ends[indexes]),
+        )
+
     def coalesce(self, max_gap: int = 0) -> "Ranges":
         """Join ranges that are at most `max_gap` blocks apart. They may overlap."""
         if not len(self):
@@ -99,26 +110,70 @@ class Ranges(Struct, array_like=True, eq=False):
 Chunk = list[tuple[int, int]]  # (address, block count) of ranges that share one buffer
 
 
+class Geometry(NamedTuple):
+    """How files are cut into extents. Extent `u` belongs to the member `u % period`.
+
+    A member is what the store places: one extent, or one entry of a repeating placement table.
+    """
+
+    unit_blocks: int
+    units_per_file: int
+    period: int
+
+    def get_members(self, addresses: Int64Array) -> Int64Array:
+        units = compute_unit(addresses, self.unit_blocks, self.units_per_file)
+        # NumPy vectorizes a division by a scalar, but not a remainder.
+        return units - units // self.period * self.period
+
+    def get_start_address(self, unit: int) -> int:
+        file_index, extent_index = divmod(unit, self.units_per_file)
+        return (file_index << FILE_SHIFT) + extent_index * self.unit_blocks
+
+    def create_units(self, members: Int64Array) -> "Units":
+        return Units(*self, members)
+
+
 class Units(Struct, array_like=True, eq=False):
-    """The placement units `u` for which `u % period` is in `members`, which is not empty."""
+    """The extents of `members`, which ascend and are not empty. See `Geometry`."""
 
     unit_blocks: int
     units_per_file: int
     period: int
     members: Int64Array
 
-    @classmethod
-    def from_placement(cls, placement: Placement, *set_indexes: int) -> "Units":
-        members = np.flatnonzero(np.isin(placement.table, set_indexes))
-        return cls(placement.unit_blocks, placement.units_per_file, len(placement.table), members)
+    @property
+    def geometry(self) -> Geometry:
+        return Geometry(self.unit_blocks, self.units_per_file, self.period)
+
+    def select_members(self, selection: Int64Array | BoolArray) -> "Units":
+        return self.geometry.create_units(self.members[selection])
+
+    def get_member_indexes(self, addresses: Int64Array) -> Int64Array:
+        """Return the index in `members` of each of `addresses`, which must be in these units."""
+        return self.members.searchsorted(self.geometry.get_members(addresses))
+
+    def mark_holding(self, addresses: Int64Array) -> BoolArray:
+        """Mark the members that hold any of `addresses`, which must be in these units."""
+        return np.bincount(self.get_member_indexes(addresses), minlength=len(self.members)) > 0
 
     def contains(self, addresses: Int64Array) -> BoolArray:
-        units = compute_unit(addresses, self.unit_blocks, self.units_per_file)
+        members = self.geometry.get_members(addresses)
+        if self.period > _MAX_LOOKUP_TABLE_SIZE:
+            found = np.append(self.members, -1)[self.members.searchsorted(members)]
+            is_found: BoolArray = found == members
+            return is_found
         is_member = np.zeros(self.period, np.bool_)
         is_member[self.members] = True
-        # NumPy vectorizes a division by a scalar, but not a remainder.
-        result: BoolArray = is_member[units - units // self.period * self.period]
-        return result
+        return is_member[members]
+
+    def count_by_member(self, ranges: Ranges) -> Int64Array:
+        """Return the number of blocks that `ranges` have in each member. Enumerates the extents."""
+        if len(self.members) == 1:
+            return np.array([self.count_blocks(ranges).sum()])
+        ranks, pieces = self._cut_ranges(ranges, ADDRESS_LIMIT)
+        counts = np.zeros(len(self.members), np.int64)
+        np.add.at(counts, ranks % len(self.members), pieces.ends - pieces.starts)
+        return counts
 
     def count_blocks(self, ranges: Ranges) -> Int64Array:
         """Return the number of blocks that each of `ranges` has in these units."""
@@ -152,14 +207,19 @@ class Units(Struct, array_like=True, eq=False):
         """Return a prefix of the intersection, of at most `limit` ranges. Empty means none."""
         if len(self.members) == self.period:
             return Ranges(ranges.starts[:limit], ranges.ends[:limit])
+        return self._cut_ranges(ranges, limit)[1].coalesce()
+
+    def _cut_ranges(self, ranges: Ranges, limit: int) -> tuple[Int64Array, Ranges]:
+        """Return the rank of each overlapped extent and its part of `ranges`, at most `limit`."""
         first_ranks = self._count_before(self._get_units(ranges.starts))
         counts = self._count_before(self._get_units(ranges.ends - 1) + 1) - first_ranks
         counts = np.diff(np.minimum(np.cumsum(counts), limit), prepend=0)
-        starts = self._get_starts(expand_ranges(first_ranks, counts))
-        return Ranges(
+        ranks = expand_ranges(first_ranks, counts)
+        starts = self._get_starts(ranks)
+        return ranks, Ranges(
             np.maximum(starts, np.repeat(ranges.starts, counts)),
             np.minimum(starts + self.unit_blocks, np.repeat(ranges.ends, counts)),
-        ).coalesce()
+        )
 
     def _get_starts(self, ranks: Int64Array) -> Int64Array:
         """Return the first address of each unit that has `ranks[i]` of these units before it."""

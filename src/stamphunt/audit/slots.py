@@ -35,6 +35,10 @@ class SlotTable(Generic[Value]):
         self._store(handle, value)
         return value
 
+    def release_handle(self, handle: Handle) -> None:
+        self.get(handle)  # fails if a newer value has the slot
+        self.release(handle.slot)
+
     def release(self, slot: int) -> None:
         if entry := self._entries.pop(slot, None):
             _, value, timer = entry

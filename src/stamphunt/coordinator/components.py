@@ -1,7 +1,7 @@
 """Creates the coordinator's components, and connects them."""
 
 from stamphunt.audit.auditor import Auditor
-from stamphunt.audit.worker.investigator import Investigator
+from stamphunt.audit.evidence.investigator import Investigator
 from stamphunt.coordinator.load_recorder import LoadRecorder
 from stamphunt.coordinator.monitor import MachineMonitor
 from stamphunt.coordinator.watchdog import Watchdog
@@ -9,6 +9,7 @@ from stamphunt.coordinator.writers import WriterReaper
 from stamphunt.faults.injector import FaultInjector
 from stamphunt.faults.timeline import Timeline
 from stamphunt.findings.collector import FindingCollector
+from stamphunt.findings.content_changes import ContentChangeFilter
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge.client import HistoryClient
 from stamphunt.runtime.context import NodeContext
@@ -29,10 +30,17 @@ class Components:
         self.injector = FaultInjector(context, timeline)
         self.reaper = WriterReaper(context, history, target, timeline)
         self.recorder = LoadRecorder(context, timeline, self.watchdog)
-        investigator = Investigator(context, history, timeline, target.get_placement)
+        investigator = Investigator(context, history, timeline)
         self.collector = FindingCollector(
-            context, history, journal, investigator.investigate, is_durable=not is_verify
+            context,
+            history,
+            journal,
+            investigator.investigate,
+            is_durable=not is_verify,
+            content_changes=ContentChangeFilter(
+                context.spec, history, timeline, investigator.get_servers
+            ),
         )
         self.auditor = Auditor(
-            context, history, self.collector, investigator, timeline, target.get_placement
+            context, history, self.collector, investigator, timeline, is_durable=not is_verify
         )

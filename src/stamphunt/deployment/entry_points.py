@@ -16,6 +16,7 @@ from stamphunt.archive.service import ArchiveService
 from stamphunt.audit.expected.service import serve_expected_trees
 from stamphunt.audit.scanner.readback import serve_readback
 from stamphunt.audit.scanner.replica import serve_scanner
+from stamphunt.audit.worker.service import AuditWorker
 from stamphunt.coordinator.coordinator import Coordinator
 from stamphunt.deployment.machine import MachineRun
 from stamphunt.faults.validation import needs_volatile_disk
@@ -127,6 +128,7 @@ async def _run_kind(run: MachineRun, process: Process, context: NodeContext, wri
         case "judge":
             judges = JudgeService(context)
             serve_expected_trees(context, judges)
+            AuditWorker(context)
             ArchiveService(context)
             await judges.run()
         case "relay":

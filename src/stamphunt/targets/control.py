@@ -142,19 +142,17 @@ def serve_target_control(context: NodeContext, target: Target) -> None:
     PlacementService(context, target)
     _register_handler(context, protocol.CREATE_FILES, lambda _: target.create_files())
     _register_handler(context, protocol.REMOVE_FILES, lambda _: target.remove_files())
-    _register_handler(context, protocol.GET_PLACEMENT, lambda _: target.get_placement())
     _register_handler(context, protocol.FENCE_SESSION, target.fence_session)
     _register_handler(context, protocol.CHECK_CLIENT, target.check_client)
     _register_handler(context, protocol.ACCESS_PROBE, access_probe)
+    _register_handler(context, protocol.PROBE_NEW_FILE, target.probe_new_file)
     _register_handler(context, protocol.CLOSE_PROBES, close_probes)
 
 
 def serve_replica_probe(context: NodeContext, target: Target) -> None:
     """Register the handler of `scanner-N`."""
 
-    async def read_replica(probe: ReplicaProbe | int) -> int:
-        if isinstance(probe, int):
-            probe = ReplicaProbe(context.index, probe)
+    async def read_replica(probe: ReplicaProbe) -> int:
         if isinstance(target, ExtentTarget):
             await target.server_registry.load_indexes([probe.server_index])
         return await run_in_thread(lambda: _read_replica(context, target, probe))

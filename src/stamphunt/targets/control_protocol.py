@@ -8,7 +8,6 @@ from typing import Any, Generic, TypeVar
 from msgspec import Struct
 
 from stamphunt.model.errors import ConfigurationError
-from stamphunt.model.placement import Placement
 from stamphunt.transport.method import Method, Request, RpcError
 from stamphunt.transport.network import Network
 
@@ -48,16 +47,14 @@ def _declare_method(name: str, request_type: Any, value_type: Any) -> Method[Any
 # Served by `bulk-N`.
 CREATE_FILES: Method[None, Reply[None]] = _declare_method("create_files", None, None)
 REMOVE_FILES: Method[None, Reply[None]] = _declare_method("remove_files", None, None)
-GET_PLACEMENT: Method[None, Reply[Placement]] = _declare_method("get_placement", None, Placement)
 FENCE_SESSION: Method[int, Reply[bool]] = _declare_method("fence_session", int, bool)
 CHECK_CLIENT: Method[int, Reply[str]] = _declare_method("check_client", int, str)
 # The reply is the content ID that was read or written, or UNREADABLE after any error.
 ACCESS_PROBE: Method[Probe, Reply[int]] = _declare_method("access_probe", Probe, int)
+PROBE_NEW_FILE: Method[int, Reply[bool]] = _declare_method("probe_new_file", int, bool)
 CLOSE_PROBES: Method[None, Reply[None]] = _declare_method("close_probes", None, None)
 # Served by `scanner-N`: the content ID of the block. An absent or short copy gives MISSING.
-READ_REPLICA: Method[ReplicaProbe | int, Reply[int]] = _declare_method(
-    "read_replica", ReplicaProbe | int, int
-)
+READ_REPLICA: Method[ReplicaProbe, Reply[int]] = _declare_method("read_replica", ReplicaProbe, int)
 
 
 async def call_any(

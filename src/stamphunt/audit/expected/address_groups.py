@@ -31,10 +31,6 @@ _ADDRESS_BYTES = 8
 _get_end = attrgetter("end")
 
 
-def get_geometry(units: Units) -> tuple[int, int, int]:
-    return units.unit_blocks, units.units_per_file, units.period
-
-
 @dataclass(slots=True)
 class _Window:
     """The addresses from the previous window's end to `end` that were written before `position`."""
@@ -55,7 +51,7 @@ class AddressGroups:
     """
 
     def __init__(self, directory: Path, units: Units) -> None:
-        self.geometry = get_geometry(units)
+        self.geometry = units.geometry
         self._window_size = max(
             MIN_WINDOW_SIZE, min(_ADDRESSES_PER_INDEX * units.period, _MAX_WINDOW_SIZE)
         )

@@ -4,14 +4,14 @@ A search lets the judge apply records between its steps. That is safe, because a
 unchanged since a generation at some position was also unchanged at every earlier one.
 """
 
-import time
+import asyncio
 from collections.abc import AsyncIterator
 from weakref import WeakKeyDictionary
 
 import numpy as np
 
 from stamphunt.audit import protocol
-from stamphunt.audit.expected.address_groups import AddressGroups, get_geometry
+from stamphunt.audit.expected.address_groups import AddressGroups
 from stamphunt.audit.protocol import (
     ExpectedRequest,
     ExpectedTree,
@@ -52,7 +52,7 @@ class _ExpectedTreeService:
         self._layout = context.spec.layout
         self._service = service
         self._directory = context.machine_directory
-        self._partitions: WeakKeyDictionary[Judge, AddressGroups] = WeakKeyDictionary()
+        self._address_groups: WeakKeyDictionary[Judge, AddressGroups] = WeakKeyDictionary()
         network = context.network
         self._trees = serve_trees(network)
         network.register(protocol.FIND_WRITTEN, lambda request, _: self._find_written(request))
@@ -62,7 +62,8 @@ class _ExpectedTreeService:
     async def _find_written(self, request: WrittenRequest) -> WrittenBlocks:
         position = (await self._service.get_judge(request.shard, request.min_position)).position
         parts, found_count = [NO_ADDRESSES], 0
-        deadline, end = time.monotonic() + _MAX_SEARCH_SECONDS, ADDRESS_LIMIT
+        loop = asyncio.get_running_loop()
+        deadline, end = loop.time() + _MAX_SEARCH_SECONDS, ADDRESS_LIMIT
         async for part in self._iterate_addresses(
             request.shard, position, request.scope, request.changed_since
         ):
@@ -71,7 +72,7 @@ class _ExpectedTreeService:
             if found_count > request.limit:
                 break
             # The caller goes on from `end`, so a long search need not outlast the call's timeout.
-            if not request.changed_since and time.monotonic() > deadline:
+            if not request.changed_since and loop.time() > deadline:
                 end = int(part[-1]) + 1
                 break
         addresses = np.concatenate(parts)
@@ -127,16 +128,18 @@ class _ExpectedTreeService:
         """Yield the written blocks of `scope`, ascending, in parts that are not empty."""
         ranges, units, block_count = scope.ranges, scope.units, scope.count_blocks()
         is_narrow = block_count <= units.unit_blocks * max(_STEP_RANGES, len(ranges))
+        # In a table that does not repeat, each member is one extent.
+        is_narrow |= units.period >= self._layout.file_count * units.units_per_file
         # Otherwise the blocks of other sets are few, or the changed blocks bound the cost.
-        is_partitioned = not (is_narrow or changed_since or ranges.count_blocks() < 2 * block_count)
+        is_grouped = not (is_narrow or changed_since or ranges.count_blocks() < 2 * block_count)
         if is_narrow:
             ranges = units.intersect(ranges, ADDRESS_LIMIT)
         while len(ranges):
             judge = await self._service.get_judge(shard, min_position)
             step = Ranges(ranges.starts[:_STEP_RANGES], ranges.ends[:_STEP_RANGES])
             start, end = int(step.starts[0]), int(step.ends[-1])
-            if is_partitioned:
-                addresses, end = self._read_partition(judge, start, end, units)
+            if is_grouped:
+                addresses, end = self._read_group(judge, start, end, units)
             else:
                 addresses = judge.scan_addresses(
                     step.starts, step.ends, changed_since, _STEP_BLOCKS
@@ -148,14 +151,14 @@ class _ExpectedTreeService:
                 yield addresses
             ranges = ranges.clip(end, ADDRESS_LIMIT)
 
-    def _read_partition(
+    def _read_group(
         self, judge: Judge, start: int, end: int, units: Units
     ) -> tuple[Int64Array, int]:
-        partition = self._partitions.get(judge)
+        groups = self._address_groups.get(judge)
         try:
-            if partition is None or partition.geometry != get_geometry(units):
-                partition = self._partitions[judge] = AddressGroups(self._directory, units)
-            return partition.read_addresses(judge, start, end, units)
+            if groups is None or groups.geometry != units.geometry:
+                groups = self._address_groups[judge] = AddressGroups(self._directory, units)
+            return groups.read_addresses(judge, start, end, units)
         except OSError as error:
-            self._partitions.pop(judge, None)
+            self._address_groups.pop(judge, None)
             raise JudgeUnavailableError(f"cannot use {self._directory}: {error}") from error

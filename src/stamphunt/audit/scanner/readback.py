@@ -1,6 +1,7 @@
 """A scanner that reads through the store's client interface. A failed read gives UNREADABLE."""
 
 import asyncio
+import contextlib
 import itertools
 import secrets
 from collections.abc import Iterator
@@ -9,8 +10,9 @@ import numpy as np
 
 from stamphunt.audit.scanner.scan import Scan, ScanService
 from stamphunt.audit.scope import Chunk
-from stamphunt.model.arrays import Int64Array
-from stamphunt.model.content import UNREADABLE
+from stamphunt.audit.timeouts import get_read_timeout
+from stamphunt.model.arrays import BoolArray, ByteArray, Int64Array
+from stamphunt.model.content import UNREADABLE, encode_file_observation
 from stamphunt.runtime.context import NodeContext
 from stamphunt.stamp.kernels import identify_range
 from stamphunt.targets.protocol import BlockStatus, IoBatch, Session, Target, allocate_buffer
@@ -19,7 +21,7 @@ _BUFFER_SIZE = 2 << 20
 _REQUEST_SIZE = 256 << 10
 _CONCURRENT_BATCHES = 3
 _MAX_REQUESTS_PER_BATCH = 64
-_ATTEMPTS = 2
+_MAX_FAILING_SECONDS = 2.0  # a store may take seconds for each error, so the scan then ends early
 _FIRST_SESSION_ID = 1 << 32
 
 
@@ -27,9 +29,9 @@ def serve_readback(context: NodeContext, target: Target) -> None:
     async def read_scope(scan: Scan) -> None:
         # A session per scan, so that hung requests never hold up a later one.
         session_id = _FIRST_SESSION_ID + secrets.randbits(48)
-        session = await target.open_session(context.index, session_id)
+        session = await target.open_session(scan.request.source_index, session_id)
         try:
-            await _ClientScan(scan, session).run()
+            await _ClientScan(scan, session, get_read_timeout(context.spec)).run()
         finally:
             session.close()
 
@@ -37,64 +39,85 @@ def serve_readback(context: NodeContext, target: Target) -> None:
 
 
 class _ClientScan:
-    def __init__(self, scan: Scan, session: Session) -> None:
+    def __init__(self, scan: Scan, session: Session, read_timeout: float) -> None:
         self._scan = scan
+        self._options = scan.request.options
         self._session = session
+        self._read_timeout = read_timeout
         self._sequences = itertools.count(1)
+        self._failing_seconds = 0.0
 
     async def run(self) -> None:
+        assert self._options.may_end_early
         size = self._scan.layout.block_size
         limit = self._session.max_outstanding_requests
         batch_count = min(_CONCURRENT_BATCHES, limit)
         request_count = min(_MAX_REQUESTS_PER_BATCH, limit // batch_count)
+        request_blocks = 1 if self._options.reads_single_blocks else max(1, _REQUEST_SIZE // size)
         chunks = self._scan.limit_chunks(
             chunk
             for ranges in self._scan.request.scope.iterate_ranges()
-            for chunk in ranges.split(
-                _BUFFER_SIZE // size, max(1, _REQUEST_SIZE // size), request_count
-            )
+            for chunk in ranges.split(_BUFFER_SIZE // size, request_blocks, request_count)
         )
         async with asyncio.TaskGroup() as group:
             for _ in range(batch_count):
                 group.create_task(self._read_chunks(chunks))
 
     async def _read_chunks(self, chunks: Iterator[Chunk]) -> None:
-        layout = self._scan.layout
+        loop = asyncio.get_running_loop()
         buffer = allocate_buffer(_BUFFER_SIZE)
         for chunk in chunks:
-            addresses, counts = np.array(chunk, np.int64).T.copy()
-            offsets = np.append(0, np.cumsum(counts))
-            for _ in range(_ATTEMPTS):
-                batch = IoBatch(
-                    addresses=addresses,
-                    offsets=offsets,
-                    is_write=np.zeros(len(chunk), np.bool_),
-                    sequences=np.fromiter(self._sequences, np.int64, len(chunk)),
-                    buffer=buffer,
-                    statuses=np.zeros(offsets[-1], np.uint8),
-                    served_by=np.full(len(chunk), -1, np.int64),
-                )
-                await self._submit_batch(batch)
-                has_failed = batch.statuses != BlockStatus.OK
-                if not has_failed.any():
-                    break
-            contents = np.empty(offsets[-1], np.int64)
-            for (address, count), start in zip(chunk, offsets.tolist(), strict=False):
-                data = buffer[start * layout.block_size : (start + count) * layout.block_size]
-                identify_range(data, layout.block_size, layout.run_id, address, contents[start:])
-            contents[has_failed] = UNREADABLE
+            start_time = loop.time()
+            contents = await self._read_chunk(chunk, buffer)
             self._scan.add_chunk(chunk, contents, buffer)
+            if (contents == UNREADABLE).any():
+                self._failing_seconds += loop.time() - start_time
+                if self._failing_seconds > _MAX_FAILING_SECONDS:
+                    self._scan.request_early_end()
             await asyncio.sleep(0)  # a session may complete requests without suspending
 
-    async def _submit_batch(self, batch: IoBatch) -> None:
-        is_complete = asyncio.Event()
-        outstanding_count = len(batch.addresses)
+    async def _read_chunk(self, chunk: Chunk, buffer: ByteArray) -> Int64Array:
+        layout = self._scan.layout
+        addresses, counts = np.array(chunk, np.int64).T.copy()
+        offsets = np.append(0, np.cumsum(counts))
+        batch = IoBatch(
+            addresses=addresses,
+            offsets=offsets,
+            is_write=np.zeros(len(chunk), np.bool_),
+            sequences=np.fromiter(self._sequences, np.int64, len(chunk)),
+            buffer=buffer,
+            statuses=np.zeros(offsets[-1], np.uint8),
+            served_by=np.full(len(chunk), -1, np.int64),
+            checks_file_sizes=self._options.checks_file_sizes,
+        )
+        is_complete = await self._submit_batch(batch)
+        has_failed = (batch.statuses != BlockStatus.OK) | ~np.repeat(is_complete, counts)
+        contents = np.empty(offsets[-1], np.int64)
+        for index, (address, count) in enumerate(chunk):
+            start, end = offsets[index : index + 2].tolist()
+            data = buffer[start * layout.block_size : end * layout.block_size]
+            identify_range(data, layout.block_size, layout.run_id, address, contents[start:])
+            failure = UNREADABLE
+            if observation := batch.file_observations.get(index):
+                failure = encode_file_observation(observation)
+                self._scan.file_defects[address + int(has_failed[start:end].argmax())] = failure
+            contents[start : start + count][has_failed[start:end]] = failure
+        return contents
 
-        def count_completions(indexes: Int64Array) -> None:
-            nonlocal outstanding_count
-            outstanding_count -= len(indexes)
-            if not outstanding_count:
-                is_complete.set()
+    async def _submit_batch(self, batch: IoBatch) -> BoolArray:
+        """Mark the requests that were completed in time."""
+        is_complete = np.zeros(len(batch.addresses), np.bool_)
+        is_batch_complete = asyncio.Event()
 
-        self._session.submit(batch, count_completions)
-        await is_complete.wait()
+        def record_completions(indexes: Int64Array) -> None:
+            is_complete[indexes] = True
+            if is_complete.all():
+                is_batch_complete.set()
+
+        self._session.submit(batch, record_completions)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._read_timeout):
+                await is_batch_complete.wait()
+        if not is_batch_complete.is_set():
+            self._scan.request_early_end()  # the session still owns a part of the buffer
+        return is_complete.copy()

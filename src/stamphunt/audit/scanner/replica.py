@@ -5,30 +5,30 @@ It trusts one statement of the file system: where the holes are, outside the pre
 
 import asyncio
 import contextlib
-import errno
 import mmap
 import threading
 from collections.abc import Iterator
 from concurrent.futures import Executor, ThreadPoolExecutor
 from functools import cache
+from typing import NamedTuple, cast
 
 import numpy as np
 
-from stamphunt.audit.protocol import INSPECT_FILES, Excess, FilesRequest, FileStatus
+from stamphunt.audit.protocol import INSPECT_FILES, FilesRequest, FileStatus
+from stamphunt.audit.scanner.files import MEDIA_ERRORS, inspect_files
 from stamphunt.audit.scanner.scan import Scan, ScanService
 from stamphunt.audit.scope import Chunk, Ranges, Scope
 from stamphunt.model.arrays import ByteArray, Int64Array
 from stamphunt.model.content import MISSING, UNREADABLE
-from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT, Layout
+from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT
 from stamphunt.runtime.context import NodeContext
 from stamphunt.stamp.kernels import identify_range
+from stamphunt.targets.extents import ExtentReader, ExtentTarget, open_copy
 from stamphunt.targets.protocol import (
     PAGE_SIZE,
-    IdentifiedReplicaFile,
     ReplicaFile,
     ReplicaReader,
     Target,
-    allocate_buffer,
 )
 from stamphunt.transport.method import RemoteError
 
@@ -38,69 +38,40 @@ _READS_PER_CHUNK = 64
 _MAX_HOLE_READ_SIZE = 64 << 10  # a hole up to this size costs less to read than another request
 _DATA_RANGES_PER_STEP = 256
 _MAX_THREADS = 64
-# What file systems return for bad media and failed checksums. Other errors fail the scan.
-_MEDIA_ERRORS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.ENODATA, errno.EILSEQ)
 
 
 def serve_scanner(context: NodeContext, target: Target) -> None:
+    """Serve this node's server, and the servers that join on its machine."""
     executor = ThreadPoolExecutor(_MAX_THREADS, "scanner")
-    get_reader = cache(lambda: target.open_replica(context.index))
-    ScanService(context, lambda scan: scan_replica(scan, get_reader(), executor))
+    open_replica = cache(target.open_replica)
 
-    async def inspect_files(request: FilesRequest) -> list[FileStatus]:
+    async def get_reader(server_index: int) -> ReplicaReader:
+        if isinstance(target, ExtentTarget):
+            await target.server_registry.load_indexes([server_index])
+        return open_replica(server_index)
+
+    async def read_scope(scan: Scan) -> None:
+        await scan_replica(scan, await get_reader(scan.request.source_index), executor)
+
+    async def handle_inspection(request: FilesRequest) -> list[FileStatus]:
         try:
+            reader = await get_reader(request.server_index)
             return await asyncio.get_running_loop().run_in_executor(
-                executor, _inspect_files, context.spec.layout, get_reader(), request
+                executor, inspect_files, context.spec.layout, reader, request
             )
         except Exception as error:
             raise RemoteError(f"the scan failed: {type(error).__name__}: {error}") from error
 
-    context.network.register(INSPECT_FILES, lambda request, _: inspect_files(request))
+    ScanService(context, read_scope)
+    context.network.register(INSPECT_FILES, lambda request, _: handle_inspection(request))
 
 
 async def scan_replica(scan: Scan, reader: ReplicaReader, executor: Executor) -> None:
     """Each thread reads and verifies whole chunks, so that reads overlap with verification."""
     loop = asyncio.get_running_loop()
     worker = _ReplicaScan(scan, reader)
-    depth = scan.request.queue_depth
+    depth = scan.request.options.queue_depth
     await asyncio.gather(*(loop.run_in_executor(executor, worker.run) for _ in range(depth)))
-
-
-def _inspect_files(
-    layout: Layout, reader: ReplicaReader, request: FilesRequest
-) -> list[FileStatus]:
-    """Skip the files that are missing or unreadable, which the scan of their blocks reports."""
-    statuses = []
-    for file_index in request.file_indexes:
-        try:
-            with contextlib.closing(reader.open_file(layout.get_path(file_index))) as file:
-                status = FileStatus(file_index, None, _read_excess(layout, file))
-                if request.include_identities and isinstance(file, IdentifiedReplicaFile):
-                    status.identity = file.get_identity()
-        except (FileNotFoundError, NotADirectoryError):
-            continue
-        except OSError as error:
-            if error.errno not in _MEDIA_ERRORS:
-                raise
-            continue
-        if status.identity or status.excess:
-            statuses.append(status)
-    return statuses
-
-
-def _read_excess(layout: Layout, file: ReplicaFile) -> Excess | None:
-    if (file_size := file.get_size()) <= layout.file_size:
-        return None
-    excess = Excess(file_size, layout.file_blocks, b"")
-    with contextlib.suppress(OSError):  # the size alone proves the finding
-        if data := file.find_data(layout.file_size):
-            excess.block = min(data[0] // layout.block_size, BLOCK_MASK)
-        offset = excess.block * layout.block_size
-        start = offset % PAGE_SIZE
-        buffer = allocate_buffer(max(layout.block_size, PAGE_SIZE))
-        buffer[file.read_into(offset - start, buffer) :] = 0
-        excess.data = buffer[start : start + layout.block_size].tobytes()
-    return excess
 
 
 def _allocate_huge_pages() -> ByteArray:
@@ -111,77 +82,118 @@ def _allocate_huge_pages() -> ByteArray:
     return array[-array.ctypes.data % _HUGE_PAGE_SIZE :][:_BUFFER_SIZE]
 
 
+class _Copy(NamedTuple):
+    """A stored file that holds the addresses [start, end): a whole file, or one extent."""
+
+    start: int
+    end: int
+    key: str  # empty for a whole file
+
+
 class _ReplicaScan:
     def __init__(self, scan: Scan, reader: ReplicaReader) -> None:
         self._scan = scan
         self._layout = scan.layout
         self._reader = reader
         self._page_blocks = max(1, PAGE_SIZE // scan.layout.block_size)
+        self._planned_copy = _Copy(0, 0, "")  # of the chunk that `_chunks` yielded last
         self._chunks = scan.limit_chunks(self._plan_chunks())
         self._lock = threading.Lock()
 
     def run(self) -> None:
         """Process chunks until none is left."""
-        buffer = None
-        file_index = -1
+        buffer = opened_copy = file = None
         with contextlib.ExitStack() as stack:
             while not self._scan.is_cancelled:
                 with self._lock:
                     chunk = next(self._chunks, None)
+                    copy = self._planned_copy
                 if chunk is None:
                     return
-                if chunk[0][0] >> FILE_SHIFT != file_index:
-                    file_index = chunk[0][0] >> FILE_SHIFT
+                if copy != opened_copy:
                     stack.close()
-                    file = self._reader.open_file(self._layout.get_path(file_index))
-                    stack.callback(file.close)
+                    opened_copy, file = copy, self._open_copy(copy, stack)
                 if buffer is None:
                     buffer = _allocate_huge_pages()
-                self._read_chunk(file, chunk, buffer)
+                self._read_chunk(copy, file, chunk, buffer)
+
+    def _open_copy(self, copy: _Copy, stack: contextlib.ExitStack) -> ReplicaFile | None:
+        """Return None if the server does not have it. A store may move it away at any time."""
+        try:
+            file = open_copy(
+                self._reader, self._layout.get_path(copy.start >> FILE_SHIFT), copy.key
+            )
+        except (FileNotFoundError, NotADirectoryError):
+            return None
+        stack.callback(file.close)
+        return file
+
+    def _iterate_copies(self) -> Iterator[tuple[_Copy, Scope]]:
+        """Yield the copies that the scan may need, each with its part of the scope."""
+        scope, keys = self._scan.request.scope, self._scan.request.keys
+        file_blocks, units = self._layout.file_blocks, scope.units
+        if not keys:
+            for start in np.unique(scope.ranges.starts & ~BLOCK_MASK).tolist():
+                yield _Copy(start, start + file_blocks, ""), scope.clip(start, start + file_blocks)
+            return
+        for member, key in zip(units.members.tolist(), keys, strict=True):
+            file_index, extent_index = divmod(member, units.units_per_file)
+            file = _Copy(file_index << FILE_SHIFT, (file_index << FILE_SHIFT) + file_blocks, "")
+            start = file.start + extent_index * units.unit_blocks
+            end = min(start + units.unit_blocks, file.end)
+            yield _Copy(start, end, key) if key else file, scope.clip(start, end)
 
     def _plan_chunks(self) -> Iterator[Chunk]:
-        scope = self._scan.request.scope
-        buffer_blocks = _BUFFER_SIZE // self._layout.block_size
-        for file_index in np.unique(scope.ranges.starts >> FILE_SHIFT).tolist():
-            start = file_index << FILE_SHIFT
-            for ranges in self._plan_file(scope.clip(start, start + BLOCK_MASK + 1), start):
-                page = self._page_blocks
+        buffer_blocks, page = _BUFFER_SIZE // self._layout.block_size, self._page_blocks
+        listed_keys = {""}
+        if keys := [key for key in self._scan.request.keys if key]:
+            listed_keys.update(cast(ExtentReader, self._reader).list_extents(keys))
+        for copy, scope in self._iterate_copies():
+            if not len(scope.ranges):
+                continue
+            if self._scan.is_cancelled or self._scan.try_to_end(int(scope.ranges.starts[0])):
+                return
+            if copy.key not in listed_keys:
+                self._scan.add_tail(copy.start, copy.end, MISSING, may_be_hole=True)
+                continue
+            if not scope.units.select_overlapping(scope.ranges).any():
+                continue
+            self._planned_copy = copy
+            for ranges in self._plan_copy(copy, scope):
                 aligned = Ranges(ranges.starts // page * page, -(-ranges.ends // page) * page)
                 yield from aligned.coalesce().split(buffer_blocks, buffer_blocks, _READS_PER_CHUNK)
 
-    def _plan_file(self, scope: Scope, start: int) -> Iterator[Ranges]:
-        """Yield the ranges to read of the file at address `start`."""
-        layout = self._layout
+    def _plan_copy(self, copy: _Copy, scope: Scope) -> Iterator[Ranges]:
+        """Yield the ranges to read of `copy`."""
+        layout, size = self._layout, self._layout.block_size
         with contextlib.ExitStack() as stack:
             try:
-                file = self._reader.open_file(layout.get_path(start >> FILE_SHIFT))
-                stack.callback(file.close)
-                end = start + min(file.get_size() // layout.block_size, layout.file_blocks)
-            except (FileNotFoundError, NotADirectoryError):
-                self._scan.add_tail(scope, start, MISSING)
-                return
+                file = self._open_copy(copy, stack)
+                byte_count = file.get_size() if file else 0
             except OSError as error:
-                if error.errno not in _MEDIA_ERRORS:
+                if error.errno not in MEDIA_ERRORS:
                     raise
-                self._scan.add_tail(scope, start, UNREADABLE)
+                self._scan.add_tail(copy.start, copy.end, UNREADABLE, may_be_hole=False)
                 return
+            end = min(copy.start + _count_stored_blocks(copy, byte_count, size), copy.end)
             # A hole in a prefilled range is lost data, and is read like any other block.
-            sparse_start = start + layout.prefill_blocks if self._scan.request.skip_holes else end
-            yield from scope.clip(start, min(sparse_start, end)).iterate_ranges()
-            for data in self._find_data(file, scope.ranges.clip(sparse_start, end)):
-                for ranges in Scope(data, scope.units).iterate_ranges():
-                    yield ranges.coalesce(_MAX_HOLE_READ_SIZE // layout.block_size)
-            if end < start + layout.file_blocks:
-                self._scan.add_tail(scope, end, MISSING)
+            prefill_end = (copy.start & ~BLOCK_MASK) + layout.prefill_blocks
+            sparse_start = prefill_end if self._scan.request.options.skip_holes else end
+            yield from scope.clip(copy.start, min(sparse_start, end)).iterate_ranges()
+            if file:
+                for data in self._find_data(copy, file, scope.ranges.clip(sparse_start, end)):
+                    for ranges in Scope(data, scope.units).iterate_ranges():
+                        yield ranges.coalesce(_MAX_HOLE_READ_SIZE // size)
+            if end < copy.end:
+                self._scan.add_tail(end, copy.end, MISSING, may_be_hole=bool(copy.key))
 
-    def _find_data(self, file: ReplicaFile, ranges: Ranges) -> Iterator[Ranges]:
+    def _find_data(self, copy: _Copy, file: ReplicaFile, ranges: Ranges) -> Iterator[Ranges]:
         size = self._layout.block_size
         found: list[tuple[int, int]] = []
         for cursor, end in zip(ranges.starts.tolist(), ranges.ends.tolist(), strict=True):
-            file_start = cursor & ~BLOCK_MASK
-            while cursor < end and (data := file.find_data((cursor - file_start) * size)):
-                start = max(cursor, file_start + data[0] // size)
-                cursor = max(start + 1, file_start - (-data[1] // size))
+            while cursor < end and (data := file.find_data((cursor - copy.start) * size)):
+                start = max(cursor, copy.start + data[0] // size)
+                cursor = max(start + 1, copy.start - (-data[1] // size))
                 if start < end:
                     found.append((start, min(cursor, end)))
                 if len(found) == _DATA_RANGES_PER_STEP:
@@ -190,35 +202,45 @@ class _ReplicaScan:
         if found:
             yield Ranges(*np.array(found, np.int64).T)
 
-    def _read_chunk(self, file: ReplicaFile, chunk: Chunk, buffer: ByteArray) -> None:
+    def _read_chunk(
+        self, copy: _Copy, file: ReplicaFile | None, chunk: Chunk, buffer: ByteArray
+    ) -> None:
         size = self._layout.block_size
-        contents = np.empty(sum(count for _, count in chunk), np.int64)
+        contents = np.full(sum(count for _, count in chunk), MISSING)
         index = 0
-        for address, count in chunk:
-            end = index + count
-            self._read_range(file, address, buffer[index * size : end * size], contents[index:end])
-            index = end
+        if file:
+            for address, count in chunk:
+                data = buffer[index * size : (index + count) * size]
+                self._read_range(copy, file, address, data, contents[index : index + count])
+                index += count
         self._scan.add_chunk(chunk, contents, buffer)
 
     def _read_range(
-        self, file: ReplicaFile, address: int, buffer: ByteArray, contents: Int64Array
+        self, copy: _Copy, file: ReplicaFile, address: int, buffer: ByteArray, contents: Int64Array
     ) -> None:
-        """After a media error, bisect the range, so that only the failing blocks are unreadable."""
+        """Set `contents` of the blocks before the end of the copy.
+
+        After a media error, bisect the range, so that only the failing blocks are unreadable.
+        """
         size = self._layout.block_size
         try:
-            byte_count = file.read_into((address & BLOCK_MASK) * size, buffer)
+            byte_count = file.read_into((address - copy.start) * size, buffer)
         except OSError as error:
-            if error.errno not in _MEDIA_ERRORS:
+            if error.errno not in MEDIA_ERRORS:
                 raise
         else:
-            if byte_count < len(buffer):
-                contents[byte_count // size :] = MISSING
-                buffer = buffer[:byte_count]
+            buffer = buffer[: _count_stored_blocks(copy, byte_count, size) * size]
+            buffer[byte_count:] = 0
             identify_range(buffer, size, self._layout.run_id, address, contents)
             return
         half = len(contents) // self._page_blocks // 2 * self._page_blocks
         if half:
-            self._read_range(file, address, buffer[: half * size], contents[:half])
-            self._read_range(file, address + half, buffer[half * size :], contents[half:])
+            self._read_range(copy, file, address, buffer[: half * size], contents[:half])
+            self._read_range(copy, file, address + half, buffer[half * size :], contents[half:])
         else:
             contents[:] = UNREADABLE
+
+
+def _count_stored_blocks(copy: _Copy, byte_count: int, block_size: int) -> int:
+    """The copy of an extent may omit trailing zeros, so its partial last block counts."""
+    return -(-byte_count // block_size) if copy.key else byte_count // block_size

@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+import time
 from collections.abc import Callable, Coroutine, Iterator
 from typing import Any
 
@@ -11,13 +12,12 @@ from stamphunt.audit import protocol
 from stamphunt.audit.protocol import (
     Contents,
     ContentsRequest,
-    Handle,
     PollRequest,
     ScanRequest,
     ScanStatus,
     TreeRequest,
 )
-from stamphunt.audit.scope import ADDRESS_LIMIT, NO_ADDRESSES, Chunk, Ranges, Scope, expand_ranges
+from stamphunt.audit.scope import ADDRESS_LIMIT, NO_ADDRESSES, Chunk, Ranges, expand_ranges
 from stamphunt.audit.slots import SlotTable, serve_trees
 from stamphunt.audit.tree import HashTree, get_baseline
 from stamphunt.model.arrays import ByteArray, Int64Array
@@ -29,7 +29,9 @@ from stamphunt.transport.method import RemoteError
 # Twice the written blocks of a batch, so that only damage ends a scan early.
 MAX_ENTRIES = 1 << 19
 
+_MAX_SCAN_SECONDS = 20.0  # bounds the work that a crash repeats
 _MAX_KEPT_BYTES = 16 << 20
+_MIN_HOLE_READ_BYTES = 4 << 20  # fewer zeros may be the file system's unit of allocation
 
 
 class Scan:
@@ -43,17 +45,44 @@ class Scan:
         self.entry_count = 0
         self.end = ADDRESS_LIMIT
         self.invalid_bytes: dict[int, bytes] = {}
+        self.file_defects: dict[int, int] = {}
         self.addresses = NO_ADDRESSES
         self.contents = NO_ADDRESSES
+        self._deadline = time.monotonic() + _MAX_SCAN_SECONDS
+        self._planned_bytes = 0
+        self._zero_bytes = 0  # of the chunks outside the prefill that held only zeros
+        self._read_ranges: Chunk = []
         self._parts: list[tuple[Int64Array, Int64Array]] = []
-        self._tails: dict[int, tuple[int, int]] = {}
+        self._tails: list[tuple[int, int, int]] = []  # start, end and content ID
         self._lock = threading.Lock()
 
+    def get_status(self, is_done: bool) -> ScanStatus:
+        has_read_holes = self.request.options.skip_holes and (
+            self._zero_bytes >= max(_MIN_HOLE_READ_BYTES, self.read_bytes // 4)
+        )
+        return ScanStatus(self.read_bytes, self.end if is_done else None, has_read_holes)
+
+    def request_early_end(self) -> None:
+        self._deadline = 0.0
+
+    def try_to_end(self, address: int) -> bool:
+        """End at `address` if the scan has reached a limit, and return whether it has ended."""
+        options = self.request.options
+        is_full = (
+            self.entry_count >= MAX_ENTRIES
+            or self._planned_bytes >= (options.max_read_bytes or ADDRESS_LIMIT)
+            or time.monotonic() > self._deadline
+        )
+        if is_full and options.may_end_early and address > self.request.scope.ranges.starts[0]:
+            self.end = min(self.end, address)
+        return self.end <= address
+
     def limit_chunks(self, chunks: Iterator[Chunk]) -> Iterator[Chunk]:
-        """Yield the ascending `chunks` until the scan is full."""
+        """Yield the ascending `chunks` until the scan reaches a limit."""
         for chunk in chunks:
-            if self._end_if_full(chunk[0][0]):
+            if self.try_to_end(chunk[0][0]):
                 return
+            self._planned_bytes += sum(count for _, count in chunk) * self.layout.block_size
             yield chunk
 
     def add_chunk(self, chunk: Chunk, contents: Int64Array, buffer: ByteArray) -> None:
@@ -64,37 +93,41 @@ class Scan:
         is_uniform = first >> FILE_SHIFT == last >> FILE_SHIFT and is_prefilled == (
             last & BLOCK_MASK < layout.prefill_blocks
         )
-        read_count = len(contents)
+        read_count, zero_count = len(contents), 0 if is_prefilled else len(contents)
         if not is_uniform or (contents != (PREFILL_STAMP if is_prefilled else ZEROS)).any():
             addresses = expand_ranges(*np.array(chunk, np.int64).T)
+            zero_count = 0
             differs = contents != get_baseline(layout, addresses)
             self.add_entries(addresses[differs], contents[differs])
             # UNREADABLE and MISSING are the only negative IDs without a digest, and without bytes.
             read_count -= int(np.count_nonzero((contents < 0) & (contents >= MISSING)))
-            if self.request.keep_invalid_bytes:
+            if self.request.options.keep_invalid_bytes:
                 self._keep_bytes(addresses, np.flatnonzero(contents < MISSING), buffer)
         with self._lock:
             self.read_bytes += read_count * layout.block_size
+            self._zero_bytes += zero_count * layout.block_size
+            self._read_ranges += chunk
 
     def add_entries(self, addresses: Int64Array, contents: Int64Array) -> None:
         with self._lock:
             self._parts.append((addresses, contents))
             self.entry_count += len(addresses)
 
-    def add_tail(self, scope: Scope, address: int, content: int) -> None:
-        """The file of `scope` has no readable block from `address` on. Add earlier blocks first.
+    def add_tail(self, start: int, end: int, content: int, may_be_hole: bool) -> None:
+        """A copy has no readable block in the addresses [start, end). Add earlier blocks first.
 
-        The cost must not follow its nominal size. So the entries are its prefilled blocks, and the
-        replica set's first absent block. Written blocks differ from the expected tree anyway.
+        The cost must not follow the nominal size. So the entries are the prefilled blocks and,
+        unless `may_be_hole`, the first block. Written blocks differ from the expected tree anyway.
         """
-        if self._end_if_full(address):
+        if self.try_to_end(start):
             return
-        self._tails[address >> FILE_SHIFT] = address, content
-        file_end = (address & ~BLOCK_MASK) + self.layout.file_blocks
-        first = scope.units.intersect(Ranges(np.array([address]), np.array([file_end])), 1).starts
-        prefilled = scope.clip(address).select_prefilled(self.layout)
-        if self.request.may_end_early:
-            self.end = prefilled.find_end(MAX_ENTRIES)
+        self._tails.append((start, end, content))
+        scope = self.request.scope
+        tail = Ranges(np.array([start]), np.array([end]))
+        first = NO_ADDRESSES if may_be_hole else scope.units.intersect(tail, 1).starts
+        prefilled = scope.clip(start, end).select_prefilled(self.layout)
+        if self.request.options.may_end_early:
+            self.end = min(self.end, prefilled.find_end(MAX_ENTRIES))
         addresses = np.concatenate((first, prefilled.clip(0, self.end).get_addresses()))
         self.add_entries(addresses, np.full(len(addresses), content))
 
@@ -111,18 +144,20 @@ class Scan:
     def get_contents(self, addresses: Int64Array) -> Int64Array:
         """`addresses` must ascend."""
         contents = get_baseline(self.layout, addresses)
-        for file_index, (start, content) in self._tails.items():
-            first, last = addresses.searchsorted([start, file_index + 1 << FILE_SHIFT])
+        for start, end, content in self._tails:
+            first, last = addresses.searchsorted([start, end])
             contents[first:last] = content
         indexes = self.addresses.searchsorted(addresses)
         has_entry = np.append(self.addresses, -1)[indexes] == addresses
         contents[has_entry] = self.contents[indexes[has_entry]]
         return contents
 
-    def _end_if_full(self, address: int) -> bool:
-        if is_full := self.request.may_end_early and self.entry_count >= MAX_ENTRIES:
-            self.end = min(self.end, address)
-        return is_full
+    def count_read_blocks(self, end: int) -> Int64Array:
+        """Return how many blocks of the scope below `end` were read, by member."""
+        starts, counts = np.array(sorted(self._read_ranges), np.int64).reshape(-1, 2).T
+        scope = self.request.scope.clip(0, end)
+        read = Ranges(starts, np.maximum.accumulate(starts + counts)).coalesce()
+        return scope.units.count_by_member(read.intersect(scope.ranges))
 
     def _keep_bytes(self, addresses: Int64Array, indexes: Int64Array, buffer: ByteArray) -> None:
         size = self.layout.block_size
@@ -146,7 +181,7 @@ class ScanService:
         self._trees = serve_trees(network)
         network.register(protocol.START_SCAN, lambda request, _: self._start_scan(request))
         network.register(protocol.POLL_SCAN, lambda request, _: self._poll_scan(request))
-        network.register(protocol.CANCEL_SCAN, lambda handle, _: self._release_scan(handle))
+        network.register(protocol.CANCEL_SCAN, lambda handle, _: self._scans.release_handle(handle))
         network.register(protocol.GET_CONTENTS, lambda request, _: self._get_contents(request))
         network.register(protocol.BUILD_TREE, lambda request, _: self._build_tree(request))
         context.metrics.add_counter(
@@ -172,20 +207,19 @@ class ScanService:
         scan, task = self._scans.get(request.handle)
         await asyncio.wait([task], timeout=request.wait_seconds)
         if not task.done():
-            return ScanStatus(scan.read_bytes, None)
+            return scan.get_status(is_done=False)
         if task.cancelled():
             raise RemoteError("the scan was replaced by a newer one")
         if error := task.exception():
             raise RemoteError(f"the scan failed: {type(error).__name__}: {error}")
-        return ScanStatus(scan.read_bytes, scan.end)
+        return scan.get_status(is_done=True)
 
     def _get_contents(self, request: ContentsRequest) -> Contents:
         scan, _ = self._scans.get(request.handle)
         contents = scan.get_contents(request.addresses)
-        if not request.is_last:
-            return Contents(contents, {})
+        read_counts = scan.count_read_blocks(request.end)
         self._scans.release(request.handle.slot)
-        return Contents(contents, scan.invalid_bytes)
+        return Contents(contents, scan.invalid_bytes, read_counts, scan.file_defects)
 
     def _build_tree(self, request: TreeRequest) -> Int64Array:
         scan, _ = self._scans.get(request.handle)
@@ -193,10 +227,6 @@ class ScanService:
         tree = HashTree(scan.addresses[is_compared], scan.contents[is_compared], request.key)
         self._trees.put(request.handle, tree)
         return tree.get_nodes(request.root)
-
-    def _release_scan(self, handle: Handle) -> None:
-        self._scans.get(handle)  # fails if a newer scan has the slot
-        self._scans.release(handle.slot)
 
     def _cancel_scan(self, entry: tuple[Scan, asyncio.Task[None]]) -> None:
         scan, task = entry

@@ -1,1 +1,1 @@
-"""Compares the replicas of a replica set with the history."""
+"""The audit on a history node: compares one batch of blocks at a time."""

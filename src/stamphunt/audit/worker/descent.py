@@ -16,17 +16,19 @@ async def find_differing_leaves(
     root: Ranges,
     root_nodes: list[Int64Array],
     get_nodes: Callable[[Ranges], Awaitable[list[Int64Array]]],
+    copy_count: int = 1,
 ) -> Ranges:
-    """Return the ranges in which the trees differ. No tree has over LEAF_ENTRIES entries in one.
+    """Return the ranges in which the trees differ, each with about LEAF_ENTRIES blocks at most.
 
-    `get_nodes` returns the nodes of each tree, as `root_nodes` does for `root`.
+    `get_nodes` returns the nodes of each tree, as `root_nodes` does for `root`. A tree may have
+    up to `copy_count` entries for one block.
     """
     ranges, trees = root, root_nodes
     leaf_starts, leaf_ends = [NO_ADDRESSES], [NO_ADDRESSES]
     while True:
         nodes = np.stack(trees).reshape(len(trees), len(ranges), NODE_WORDS)
         differs = (nodes != nodes[0]).any(axis=(0, 2))
-        is_leaf = nodes[:, :, 0].max(axis=0) <= LEAF_ENTRIES
+        is_leaf = nodes[:, :, 0].max(axis=0) <= LEAF_ENTRIES * copy_count
         leaf_starts.append(ranges.starts[differs & is_leaf])
         leaf_ends.append(ranges.ends[differs & is_leaf])
         starts, ends = ranges.starts[differs & ~is_leaf], ranges.ends[differs & ~is_leaf]

@@ -1,19 +1,24 @@
-"""The auditor's view of the history: generations, written blocks and legal contents."""
+"""The audit's view of the history: generations, written blocks and legal contents.
+
+A generation is a list of positions, one for each shard.
+"""
 
 import asyncio
+import operator
 
 import numpy as np
+from msgspec import Struct
 
 from stamphunt.audit import protocol
 from stamphunt.audit.expected.service import select_quiet
 from stamphunt.audit.protocol import StatesRequest, WrittenBlocks, WrittenRequest
 from stamphunt.audit.scope import Ranges, Scope
-from stamphunt.audit.worker.observation import BlockHistory, Generation
+from stamphunt.audit.worker.observation import BlockHistory
 from stamphunt.judge.client import HistoryClient
 from stamphunt.judge.results import concatenate_states
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.layout import BLOCK_MASK, Layout
-from stamphunt.model.timeline import FaultView
+from stamphunt.runtime.shared_call import SharedCall
 from stamphunt.runtime.tasks import gather_results
 from stamphunt.transport.codec import ENCODER
 from stamphunt.transport.method import Method, Request, Response
@@ -23,22 +28,20 @@ _STATES_PER_REQUEST = 1 << 16
 _FRAME_HEADER_BYTES = 16
 
 
-class TrafficCounter:
-    def __init__(self) -> None:
-        self.byte_count = 0
+class TrafficCounter(Struct, array_like=True):
+    byte_count: int = 0
 
     def add_call(self, request: object, response: object) -> None:
         self.byte_count += len(ENCODER.encode((request, response))) + 2 * _FRAME_HEADER_BYTES
 
 
 class Judges:
-    def __init__(self, layout: Layout, history: HistoryClient, faults: FaultView) -> None:
+    def __init__(self, layout: Layout, history: HistoryClient) -> None:
         self._layout = layout
         self._history = history
-        self._faults = faults
-        self._generation_lock = asyncio.Lock()
-        self._started_count = 0
-        self._latest: tuple[int, Generation] | None = None
+        self._take_generation_once = SharedCall(history.take_generation)
+        self._reached_positions = [0] * layout.shard_count
+        self._wait_lock = asyncio.Lock()
         self.shards = range(layout.shard_count)
 
     async def call(
@@ -53,20 +56,23 @@ class Judges:
             traffic.add_call(request, response)
         return response
 
-    async def take_generation(self) -> Generation:
-        """Return a generation that was committed during this call. Concurrent callers share one."""
-        required_count = self._started_count + 1
-        async with self._generation_lock:
-            if self._latest is None or self._latest[0] < required_count:
-                self._started_count += 1
-                positions = await self._history.take_generation()
-                self._latest = self._started_count, Generation(positions, self._faults.get_time())
-            return self._latest[1]
+    async def take_generation(self) -> list[int]:
+        """Return a generation that was taken during this call. Concurrent callers share one."""
+        return await self._take_generation_once()
+
+    async def wait_for_generation(self, generation: list[int]) -> None:
+        """Return once every judge has reached `generation`, so that no query waits for that."""
+        async with self._wait_lock:
+            if any(map(operator.lt, self._reached_positions, generation)):
+                statuses = await gather_results(
+                    map(self._history.get_status, self.shards, generation)
+                )
+                self._reached_positions = [status.position for status in statuses]
 
     async def search_shards(
         self,
         scope: Scope,
-        generation: Generation,
+        generation: list[int],
         limit: int,
         changed_since: list[int] | None = None,
         include_addresses: bool = True,
@@ -81,13 +87,13 @@ class Judges:
                 WrittenRequest(shard, position, scope, since[shard], limit, include_addresses),
                 traffic,
             )
-            for shard, position in enumerate(generation.positions)
+            for shard, position in enumerate(generation)
         )
 
     async def plan_batch(
         self,
         scope: Scope,
-        generation: Generation,
+        generation: list[int],
         prefilled_count: int,
         written_count: int,
         excludes_holes: bool,
@@ -117,16 +123,14 @@ class Judges:
     async def get_history(
         self,
         addresses: Int64Array,
-        generation: Generation,
-        end_generation: Generation,
+        start_generation: list[int],
+        end_generation: list[int],
         traffic: TrafficCounter | None = None,
     ) -> BlockHistory:
         """`addresses` must ascend, and not be empty."""
         shards = self._layout.get_shard(addresses)
         requests = [
-            StatesRequest(
-                shard, end_generation.positions[shard], part[start : start + _STATES_PER_REQUEST]
-            )
+            StatesRequest(shard, end_generation[shard], part[start : start + _STATES_PER_REQUEST])
             for shard in self.shards
             for part in [addresses[shards == shard]]
             for start in range(0, len(part), _STATES_PER_REQUEST)
@@ -138,7 +142,7 @@ class Judges:
             concatenate_states([reply.states for reply in replies]),
             np.concatenate(
                 [
-                    select_quiet(reply.states, generation.positions[request.shard])
+                    select_quiet(reply.states, start_generation[request.shard])
                     for request, reply in zip(requests, replies, strict=True)
                 ]
             ),

@@ -1,26 +1,18 @@
-"""Judge blocks one by one, without I/O. Arrays with two dimensions have one row per source."""
-
-from dataclasses import dataclass, replace
+"""Judge blocks one by one, without I/O. Arrays with two dimensions have one row per copy."""
 
 import numpy as np
+from msgspec import Struct, structs
 
 from stamphunt.judge.results import UNFENCED_UNKNOWN, BlockStates
 from stamphunt.model.arrays import BoolArray, Int64Array
-from stamphunt.model.content import UNREADABLE, Defect
+from stamphunt.model.content import UNREADABLE, ZEROS, Defect
 
 
-@dataclass(frozen=True)
-class Generation:
-    positions: list[int]  # by shard
-    seconds: float  # run seconds, read after every position was committed
-
-
-@dataclass(frozen=True)
-class BlockHistory:
-    """What the judges know about some blocks, once they have passed a fence."""
+class BlockHistory(Struct, frozen=True, array_like=True):
+    """What the judges know about some blocks, once they have passed an end generation."""
 
     states: BlockStates
-    is_quiet: BoolArray  # no write open or begun since the generation that the scan followed
+    is_quiet: BoolArray  # no write open or begun since the start generation
     is_lost: BoolArray  # the block's shard lost history
 
     def select_blocks(self, indexes: Int64Array) -> "BlockHistory":
@@ -28,7 +20,7 @@ class BlockHistory:
         return BlockHistory(states, self.is_quiet[indexes], self.is_lost[indexes])
 
     def select_legal(self, contents: Int64Array) -> BoolArray:
-        """Mark the contents that a read after the fence may return."""
+        """Mark the contents that a read after the end generation may return."""
         states = self.states
         owners = np.repeat(np.arange(len(states)), np.diff(states.offsets))
         rows, columns = np.nonzero(contents[:, owners] == states.stamps)
@@ -36,25 +28,42 @@ class BlockHistory:
         is_legal[rows, owners[columns]] = True
         return is_legal
 
+    def select_possibly_zero(self) -> BoolArray:
+        """Mark the blocks that hold no acknowledged data."""
+        result: BoolArray = self.select_legal(np.full((1, len(self.states)), ZEROS))[0]
+        return result
 
-@dataclass(frozen=True)
-class Observation:
-    """Contents that were read between a generation and `end_generation`."""
 
-    contents: Int64Array
+class Observation(Struct, frozen=True, array_like=True):
+    """Contents that were read between a start generation and the end generation."""
+
+    rows: list[Int64Array]  # content IDs, by copy: the servers of each block in ascending order
+    invalid_bytes: list[dict[int, bytes]]  # by copy and address, as far as they were kept
     history: BlockHistory
-    end_generation: Generation
-    seconds: float  # run seconds, read after `history`, which may be newer than the fence
+    end_positions: list[int]
     is_read_back: bool = False
 
     @property
     def addresses(self) -> Int64Array:
         return self.history.states.addresses
 
+    @property
+    def contents(self) -> Int64Array:
+        return np.stack(self.rows)
+
     def select_blocks(self, mask: BoolArray) -> "Observation":
         indexes = np.flatnonzero(mask)
         history = self.history.select_blocks(indexes)
-        return replace(self, contents=self.contents[:, indexes], history=history)
+        return structs.replace(self, rows=[row[indexes] for row in self.rows], history=history)
+
+    def drop_bytes(self) -> "Observation":
+        return structs.replace(self, invalid_bytes=[{} for _ in self.rows])
+
+    def select_busy(self) -> BoolArray:
+        return ~self.history.is_quiet & ~self.history.is_lost
+
+    def select_quiet_suspects(self) -> BoolArray:
+        return self.select_suspects() & self.history.is_quiet
 
     def select_illegal(self) -> BoolArray:
         is_illegal = ~self.history.select_legal(self.contents)
@@ -75,8 +84,8 @@ class Observation:
 def select_wrong(first: Observation, second: Observation, is_second_window: bool) -> BoolArray:
     """Mark the contents that two observations of the same blocks prove wrong.
 
-    `is_second_window` says that `second` began a heal window after `first.seconds`. A stamp that
-    `first` found was issued before its fence. If it was illegal after it, it was already
+    `is_second_window` says that `second` began a heal window after `first` was judged. A stamp
+    that `first` found was issued before its end generation. If it was illegal then, it was already
     overwritten, so finding it a heal window later is wrong even while the block is being written.
     """
     is_same = first.contents == second.contents

@@ -1,4 +1,4 @@
-"""Rounds during the load, and the generation fence."""
+"""Rounds during the load, and their generations."""
 
 import asyncio
 import itertools
@@ -8,8 +8,9 @@ import numpy as np
 import pytest
 
 from stamphunt.audit.expected import service as expected
-from stamphunt.audit.worker import judges, rounds
-from stamphunt.audit.worker.backlog import Backlog
+from stamphunt.audit.scheduler import write_queues
+from stamphunt.audit.scheduler.backlog import Backlog, WrittenBatch
+from stamphunt.audit.worker import judges
 from stamphunt.model.layout import make_address
 from stamphunt.model.records import RecordKind
 from tests.support.audit import start_cluster
@@ -96,7 +97,7 @@ async def test_scrub_of_a_sparse_store_sees_blocks_written_after_its_first_pass(
 
 
 async def test_writes_during_a_fault_are_all_queued_when_others_are_sampled(tmp_path, monkeypatch):
-    monkeypatch.setattr(rounds, "_MAX_ROUND_BLOCKS", 36)
+    monkeypatch.setattr(write_queues, "MAX_ROUND_BLOCKS", 36)
     options = {"heal_window": WINDOW, "scrub_rate": 0, "file_blocks": 1 << 31, "unit_blocks": 64}
     async with start_cluster(
         tmp_path, replica_sets=THREE_SETS, prefill_fraction=0, **options
@@ -127,12 +128,10 @@ async def test_replica_that_misses_every_write_of_a_busy_block_is_reported(tmp_p
     assert [item.server for item in finding.replicas if item.state == "wrong"] == ["server-1"]
 
 
-@pytest.mark.parametrize("has_fence", [True, False])
-async def test_only_the_generation_fence_prevents_phantom_mismatches(
-    tmp_path, monkeypatch, has_fence
-):
+@pytest.mark.parametrize("uses_generations", [True, False])
+async def test_only_generations_prevent_phantom_mismatches(tmp_path, monkeypatch, uses_generations):
     """The store is correct: its third replica trails by less than the heal window."""
-    if not has_fence:
+    if not uses_generations:
         for module in expected, judges:
             monkeypatch.setattr(module, "select_quiet", lambda states, _: states.flags >= 0)
     async with start_cluster(tmp_path, heal_window=WINDOW, scrub_rate=0) as cluster:
@@ -148,7 +147,7 @@ async def test_only_the_generation_fence_prevents_phantom_mismatches(
         await wait_until(
             lambda: cluster.auditor.get_progress().replica_blocks_verified >= 3 * len(addresses)
         )
-    assert cluster.ledger.count == (0 if has_fence else len(addresses))
+    assert cluster.ledger.count == (0 if uses_generations else len(addresses))
 
 
 async def test_concurrent_writes_cause_no_finding(tmp_path):
@@ -174,9 +173,22 @@ async def test_concurrent_writes_cause_no_finding(tmp_path):
 def test_backlog_is_bounded_and_keeps_what_is_not_yet_due():
     backlog = Backlog(capacity=10)
     for seconds in range(5):
-        backlog.add(seconds, np.arange(4) + 10 * seconds, cutoff_seconds=-1)
+        backlog.add_blocks(
+            WrittenBatch(seconds - 1, seconds, np.arange(4) + 10 * seconds), cutoff_seconds=-1
+        )
     assert backlog.block_count == 10
-    assert backlog.take(cutoff_seconds=0, limit=3).tolist() == [0, 1, 2]
-    backlog.add(5, np.arange(4) + 50, cutoff_seconds=0)
-    assert backlog.take(5, 100).tolist() == [10, 11, 12, 13, 20, 21, 50, 51, 52, 53]
+    assert backlog.take_blocks(cutoff_seconds=0, limit=3).addresses.tolist() == [0, 1, 2]
+    backlog.add_blocks(WrittenBatch(4, 5, np.arange(4) + 50), cutoff_seconds=0)
+    assert backlog.take_blocks(5, 100).addresses.tolist() == [
+        10,
+        11,
+        12,
+        13,
+        20,
+        21,
+        50,
+        51,
+        52,
+        53,
+    ]
     assert backlog.block_count == 0

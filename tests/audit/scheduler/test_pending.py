@@ -9,7 +9,7 @@ from msgspec import structs
 
 from stamphunt.audit.expected import service as expected
 from stamphunt.audit.scanner import readback
-from stamphunt.audit.worker import sweep
+from stamphunt.audit.scheduler import sweep
 from stamphunt.judge.judge import Judge
 from stamphunt.model.layout import make_address
 from stamphunt.model.records import RecordKind
@@ -24,7 +24,7 @@ FINAL_TIMEOUT = 6.0
 
 async def start_final_audit(cluster):
     task = cluster.start_task(cluster.run_final())
-    await wait_until(lambda: cluster.auditor._final and cluster.auditor._final.sweeps)
+    await wait_until(lambda: cluster.auditor._final and cluster.auditor._final._states)
     return task
 
 
@@ -44,7 +44,8 @@ async def test_mismatch_is_pending_until_the_heal_window_ends(tmp_path, is_heale
         if is_healed:
             cluster.store.apply_write(7, stamp)
         cluster.faults.advance(0.1 * WINDOW)
-        assert (await task).is_complete
+        await wait_until(lambda: task.done() or cluster.ledger.count)
+        assert (await cluster.run_until_done(task)).is_complete
     assert cluster.list_findings() == ([] if is_healed else [("replica_mismatch", 7, [1])])
 
 
@@ -62,7 +63,8 @@ async def test_absent_server_is_named_and_holds_up_no_other_set(tmp_path, cause)
     assert not progress.is_complete
     (reason,) = progress.pending_reasons
     assert "server-1" in reason and "1,536 replica blocks" in reason
-    assert (progress.replica_blocks_verified, progress.replica_blocks_pending) == (1536, 1536)
+    assert (progress.replica_blocks_verified, progress.replica_blocks_holes) == (768, 768)
+    assert progress.replica_blocks_pending == 1536
     assert progress.blocks_read_back == 512
     assert cluster.list_findings() == [("replica_mismatch", make_address(1, 7), [3])]
 
@@ -89,7 +91,7 @@ async def test_fault_during_the_final_audit_invalidates_what_was_compared(tmp_pa
     async with start_cluster(tmp_path, replica_sets=TWO_SETS) as cluster:
         cluster.faults.begin_fault(4)
         task = cluster.start_task(cluster.run_final())
-        await wait_until(lambda: cluster.auditor.get_progress().replica_blocks_verified == 1536)
+        await wait_until(lambda: cluster.auditor.get_progress().replica_blocks_verified == 768)
         cluster.faults.begin_fault(0)
         cluster.store.apply_write(7, 0, servers=[0])
         cluster.faults.end_faults()
@@ -152,6 +154,7 @@ async def test_write_that_never_ends_and_failing_reads_are_pending(tmp_path):
     async with start_cluster(tmp_path, final_timeout=FINAL_TIMEOUT) as cluster:
         await cluster.write(7, servers=[0], outcome=None)
         await cluster.write(make_address(1, 300))
+        cluster.store.serves_probes = False
         serve_read = cluster.store.serve_read
         cluster.store.serve_read = lambda address, count: (
             address != make_address(1, 300) and serve_read(address, count)
@@ -163,16 +166,13 @@ async def test_write_that_never_ends_and_failing_reads_are_pending(tmp_path):
     assert any("/f1, block 300" in reason for reason in progress.pending_reasons)
 
 
-@pytest.mark.parametrize(
-    ("servers", "reason"), [([], "not compared"), ([0, 1, 1], "only 2 distinct servers")]
-)
-async def test_too_few_replicas_are_no_pass_but_are_read_back(tmp_path, servers, reason):
+async def test_data_without_replica_access_is_no_pass_but_is_read_back(tmp_path):
     async with start_cluster(tmp_path) as cluster:
         store = cluster.store
-        store.visible_placement = structs.replace(store.placement, replica_sets=[servers])
+        store.visible_placement = structs.replace(store.placement, replica_sets=[[]])
         await cluster.write(7, servers=[])
         progress = await cluster.run_final()
-    assert [reason in item for item in progress.pending_reasons] == [True]
+    assert ["not compared" in item for item in progress.pending_reasons] == [True]
     assert progress.blocks_read_back == 512
     assert [item[:2] for item in cluster.list_findings()] == [("lost_write", 7)]
 
@@ -190,6 +190,8 @@ async def test_process_that_dies_during_the_audit_costs_only_time(tmp_path, monk
         if process == "scanner-1":
             await asyncio.sleep(0.2)
             cluster.start_process(process)
+        elif process == "bulk-0":
+            cluster.faults.begin_fault(0, "client")
         progress = await task
     assert (progress.is_complete, progress.pending_reasons) == (True, [])
     assert cluster.list_findings() == [("replica_mismatch", item, [0]) for item in addresses]
@@ -228,7 +230,8 @@ async def test_lost_history_allows_only_findings_that_need_none(tmp_path, monkey
 async def test_settled_run_is_audited_without_another_heal_window(tmp_path):
     async with start_cluster(tmp_path, heal_window=WINDOW) as cluster:
         await cluster.write(7, servers=[0, 2])
-        await cluster.auditor.run_final(is_settled=True)
+        cluster.start_task(cluster.auditor.run_final(is_settled=True))
+        await wait_until(lambda: cluster.ledger.count)
     assert cluster.list_findings() == [("replica_mismatch", 7, [1])]
 
 

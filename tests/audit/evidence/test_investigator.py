@@ -10,7 +10,7 @@ from tests.support.audit import start_cluster
     ("servers", "kind", "location", "states"),
     [
         ([0, 1, 2], "stale_read", "read_path", ["correct", "correct", "correct"]),
-        ([0, 2], "stale_read", "stored_bytes", ["correct", "wrong", "correct"]),
+        ([0, 2], "stale_read", "unknown", ["correct", "wrong", "correct"]),
         ([], "lost_write", "stored_bytes", ["wrong", "wrong", "wrong"]),
     ],
 )
@@ -35,7 +35,7 @@ async def test_finding_stands_without_replicas(tmp_path):
             cluster.stop_process(f"scanner-{server}")
         await cluster.record_read(7, old)
     (finding,) = cluster.ledger.findings
-    assert (finding.kind, finding.fault_location) == ("lost_write", "unknown")
+    assert (finding.kind, finding.fault_location) == ("stale_read", "unknown")
     assert [replica.state for replica in finding.replicas] == ["unreachable"] * 3
 
 
@@ -46,13 +46,14 @@ async def test_content_of_a_later_write_is_not_called_wrong(tmp_path):
         later, get_placement = [], cluster.store.get_placement
 
         async def overwrite_block():
-            later.append(await cluster.write(7))
+            if not later:
+                later.append(await cluster.write(7))
             return await get_placement()
 
-        cluster.investigator._get_placement = overwrite_block
+        cluster.store.get_placement = overwrite_block
         await cluster.record_read(7, old)
     (finding,) = cluster.ledger.findings
-    assert (len(later), finding.kind, finding.fault_location) == (1, "lost_write", "unknown")
+    assert (len(later), finding.kind, finding.fault_location) == (1, "stale_read", "unknown")
     assert [replica.state for replica in finding.replicas] == ["overwritten"] * 3
 
 

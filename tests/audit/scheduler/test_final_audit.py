@@ -6,9 +6,9 @@ import random
 import pytest
 from msgspec import structs
 
-from stamphunt.audit.expected import address_groups as partition
+from stamphunt.audit.expected import address_groups
 from stamphunt.audit.scanner import readback, scan
-from stamphunt.audit.worker import sweep
+from stamphunt.audit.scheduler import sweep
 from stamphunt.model.content import PREFILL_STAMP, split_stamp
 from stamphunt.model.findings import Stamp
 from stamphunt.model.layout import make_address
@@ -35,7 +35,8 @@ async def test_healthy_store_is_read_completely(tmp_path, monkeypatch, block_siz
         progress = await cluster.run_final()
     assert_complete(progress)
     assert cluster.ledger.count == 0
-    assert progress.replica_blocks_verified == 3 * 2 * 22
+    assert progress.replica_blocks_verified + progress.replica_blocks_holes == 3 * 2 * 22
+    assert progress.replica_blocks_verified >= 3 * 25
     assert progress.blocks_read_back == 2 * 11 + 3 == cluster.store.read_back_counts.total()
     assert len(cluster.store.read_back_counts) == 2
     assert sum(progress.audited_bytes_by_server.values()) >= 3 * 25 * block_size
@@ -258,12 +259,11 @@ async def test_batches_of_a_prefilled_range_grow(tmp_path, monkeypatch):
         for address in 100, *damaged, 4097, 6000:
             await cluster.write(address, servers=[] if address in damaged else None)
         progress = await cluster.run_final()
-        positions = await cluster.history.wait_for_judges()
     assert_complete(progress)
     assert [item[:2] for item in cluster.list_findings()] == [("lost_write", n) for n in damaged]
     assert progress.blocks_read_back == 8192 + 3 == cluster.store.read_back_counts.total()
-    # Each batch takes a generation. Without growth, each set's read-back alone has 1,365.
-    assert max(positions) < 1365 // 2
+    # Without growth, each set's read-back alone has 1,365 batches.
+    assert cluster.count_comparisons().total() < 1365 // 2
 
 
 @pytest.mark.parametrize("damage", ["deleted", "truncated", "overwritten"])
@@ -318,7 +318,8 @@ async def test_cost_of_a_sparse_store_follows_the_written_bytes(tmp_path):
         cluster.store.get_path(0, 5).unlink()
         progress = await cluster.run_final()
     assert_complete(progress)
-    assert progress.replica_blocks_verified == 3 * 16 << 31
+    assert progress.replica_blocks_verified == 3 * 16  # one copy is lost, and one block is extra
+    assert progress.replica_blocks_holes == (3 * 16 << 31) - 3 * 16
     assert sum(progress.audited_bytes_by_server.values()) < 100 * 4096
     assert cluster.list_findings() == [
         ("corrupt_block", cold, [1]),
@@ -327,17 +328,17 @@ async def test_cost_of_a_sparse_store_follows_the_written_bytes(tmp_path):
 
 
 async def test_sparse_sets_share_one_pass_over_the_block_index(tmp_path, monkeypatch):
-    monkeypatch.setattr(partition, "MIN_WINDOW_SIZE", 7)
-    monkeypatch.setattr(partition, "_ADDRESSES_PER_INDEX", 1)
+    monkeypatch.setattr(address_groups, "MIN_WINDOW_SIZE", 7)
+    monkeypatch.setattr(address_groups, "_ADDRESSES_PER_INDEX", 1)
     monkeypatch.setattr(sweep, "BATCH_BLOCKS", 24)
     window_starts = []
-    build_window = partition.AddressGroups._build_window
+    build_window = address_groups.AddressGroups._build_window
 
     def record_window(self, judge, start):
         build_window(self, judge, start)
         window_starts.append(start)
 
-    monkeypatch.setattr(partition.AddressGroups, "_build_window", record_window)
+    monkeypatch.setattr(address_groups.AddressGroups, "_build_window", record_window)
     options = {"file_blocks": 1 << 31, "file_count": 4, "unit_blocks": 256, "prefill_fraction": 0}
     async with start_cluster(tmp_path, replica_sets=THREE_SETS, **options) as cluster:
         generator = random.Random(1)

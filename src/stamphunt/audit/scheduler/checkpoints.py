@@ -1,0 +1,96 @@
+"""The final audit's plan and cursors in the metadata store, from which a restart continues."""
+
+import asyncio
+import contextlib
+from typing import NoReturn
+
+import zstandard
+from msgspec import Struct
+
+from stamphunt.audit.scheduler.cursors import SweepRecord
+from stamphunt.audit.scheduler.environment import Generation
+from stamphunt.audit.scheduler.progress import BlockCounts
+from stamphunt.audit.scope import Geometry
+from stamphunt.metadata.retry import retry_until_available
+from stamphunt.metadata.store import MetadataStore, MetadataUnavailableError
+from stamphunt.runtime.tasks import gather_results
+from stamphunt.transport.codec import ENCODER, create_decoder
+
+_PLAN_KEY = "audit/plan"
+_SAVE_SECONDS = 1.0
+_CONCURRENT_WRITES = 16
+_MAX_RECORD_BYTES = 1 << 20  # the metadata store's limit
+
+
+class FinalPlan(Struct, frozen=True):
+    """Splits the members evenly into parts. No move of data changes it."""
+
+    plan_id: str
+    geometry: Geometry
+    part_count: int
+    generation: Generation
+
+
+class PartRecord(Struct, array_like=True):
+    counts: BlockCounts
+    sweeps: list[SweepRecord]
+
+
+_PLAN_DECODER = create_decoder(FinalPlan)
+_RECORD_DECODER = create_decoder(PartRecord)
+
+
+def encode_record(record: PartRecord) -> bytes:
+    return zstandard.compress(ENCODER.encode(record), 1)
+
+
+def decode_record(data: bytes) -> PartRecord:
+    return _RECORD_DECODER.decode(zstandard.decompress(data))
+
+
+class AuditCheckpoints:
+    """Without `metadata`, nothing is loaded or saved. An older record only repeats more work."""
+
+    def __init__(self, metadata: MetadataStore | None) -> None:
+        self._metadata = metadata
+        self._unsaved: dict[str, bytes] = {}
+
+    async def load_plan(self) -> FinalPlan | None:
+        if (metadata := self._metadata) is None:
+            return None
+        entry = await retry_until_available(lambda: metadata.get(_PLAN_KEY))
+        return _PLAN_DECODER.decode(entry.value) if entry else None
+
+    async def load_records(self, plan: FinalPlan) -> dict[int, bytes]:
+        """Return the encoded records by part index."""
+        metadata, prefix = self._metadata, _get_prefix(plan)
+        assert metadata is not None
+        entries = await retry_until_available(lambda: metadata.get_prefix(prefix))
+        return {int(key.removeprefix(prefix)): entry.value for key, entry in entries.items()}
+
+    def save_plan(self, plan: FinalPlan) -> None:
+        self._unsaved[_PLAN_KEY] = ENCODER.encode(plan)
+
+    def save_record(self, plan: FinalPlan, part_index: int, data: bytes) -> None:
+        """The findings of the blocks below the record's cursors must be durable."""
+        if len(data) <= _MAX_RECORD_BYTES:
+            self._unsaved[f"{_get_prefix(plan)}{part_index}"] = data
+
+    async def run(self) -> NoReturn:
+        while True:
+            keys = list(self._unsaved)
+            for start in range(0, len(keys), _CONCURRENT_WRITES):
+                await gather_results(map(self._write_key, keys[start : start + _CONCURRENT_WRITES]))
+            await asyncio.sleep(_SAVE_SECONDS)
+
+    async def _write_key(self, key: str) -> None:
+        value = self._unsaved[key]
+        with contextlib.suppress(MetadataUnavailableError):
+            if self._metadata is not None:
+                await self._metadata.put(key, value)
+            if self._unsaved[key] is value:
+                del self._unsaved[key]
+
+
+def _get_prefix(plan: FinalPlan) -> str:
+    return f"audit/parts/{plan.plan_id}/"

@@ -1,0 +1,198 @@
+"""Merges a worker's result with the faults and the placement, and reports what it proves.
+
+A difference on a replica proves something only if a placement query that began after the read
+shows the same location, and if every heal window had ended before the read began.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from stamphunt.audit.extent_map import ExtentMap
+from stamphunt.audit.scheduler.environment import AuditEnvironment, Generation
+from stamphunt.audit.scheduler.late_heals import LateHealWatch
+from stamphunt.audit.scope import NO_ADDRESSES, Ranges, merge_addresses
+from stamphunt.audit.worker.observation import Observation, select_wrong
+from stamphunt.audit.worker.protocol import ComparisonRequest, ComparisonResult
+from stamphunt.audit.worker.sources import SourcePlan
+from stamphunt.model.arrays import BoolArray, Int64Array
+from stamphunt.model.content import UNREADABLE
+
+
+@dataclass(frozen=True)
+class UndecidedBlocks:
+    """Blocks to read again one heal window after `seconds`."""
+
+    observation: Observation
+    extent_map: ExtentMap
+    seconds: float  # read after the observation's history, which may be newer than its generation
+
+
+@dataclass
+class ComparisonOutcome:
+    """Every block below `result.end` that is not listed here was right, or has been reported."""
+
+    result: ComparisonResult
+    undecided: UndecidedBlocks | None = None
+    # Suspects that a move or a fault overlapped. They have to be compared from the start.
+    void_addresses: Int64Array = field(default_factory=lambda: NO_ADDRESSES)
+    failed_reads: Observation | None = None  # of a read-back
+
+    def list_open_addresses(self) -> Int64Array:
+        observations = self.failed_reads, self.undecided.observation if self.undecided else None
+        parts = (item.addresses for item in observations if item is not None)
+        return merge_addresses([self.void_addresses, *parts])
+
+
+class Comparator:
+    """Coroutines raise SourceError and RpcError, of which PlacementUnavailableError is one."""
+
+    def __init__(self, environment: AuditEnvironment, late_heals: LateHealWatch) -> None:
+        self._environment = environment
+        self._faults = environment.faults
+        self._reporter = environment.reporter
+        self._late_heals = late_heals
+
+    async def compare_blocks(
+        self,
+        request: ComparisonRequest,
+        generation: Generation,
+        slot: int | None = None,
+        on_read: Callable[[], None] = lambda: None,
+    ) -> ComparisonOutcome:
+        """`generation` is the request's start generation."""
+        start_seconds = self._faults.get_time()
+        result = await self._environment.workers.run_comparison(request, slot, on_read)
+        if request.plan.is_read_back:
+            return await self._merge_read_back(request.plan, None, result)
+        if result.first is None:
+            return ComparisonOutcome(result)
+        extent_map, first = request.plan.extent_map, result.first
+        is_undecided = np.ones(len(first.addresses), np.bool_)
+        is_void = ~is_undecided
+        if result.second is not None:
+            is_confirmed = first.select_quiet_suspects()
+            is_wrong = select_wrong(first.select_blocks(is_confirmed), result.second, False)
+            is_decided, is_void[is_confirmed] = await self._report_replicas(
+                extent_map, result.second, is_wrong, generation.seconds, start_seconds
+            )
+            is_undecided[is_confirmed] = ~is_decided
+        undecided = self._defer_blocks(first, extent_map, is_undecided & ~is_void)
+        return ComparisonOutcome(result, undecided, first.addresses[is_void])
+
+    def get_recheck_time(self, undecided: UndecidedBlocks) -> float:
+        """Return from when `recheck_blocks` may be called: infinity during a fault."""
+        environment = self._environment
+        if undecided.observation.is_read_back:
+            return environment.compute_window_end(None, undecided.seconds)
+        return float(environment.compute_due_times(undecided.extent_map, undecided.seconds).max())
+
+    async def recheck_blocks(
+        self, undecided: UndecidedBlocks, client_index: int | None = None
+    ) -> ComparisonOutcome:
+        start_seconds = self._faults.get_time()
+        first, extent_map = undecided.observation, undecided.extent_map
+        plan = self._environment.plan_sources(extent_map, client_index)
+        result = await self._environment.observe_blocks(
+            plan, Ranges.from_addresses(first.addresses), first.end_positions
+        )
+        if plan.is_read_back:
+            await self._faults.refresh()
+            is_due = self.get_recheck_time(undecided) <= start_seconds
+            outcome = await self._merge_read_back(plan, first if is_due else None, result)
+            outcome.void_addresses = first.addresses[first.addresses >= result.end]
+            return outcome
+        second = result.first
+        assert second is not None
+        is_decided, is_void = await self._report_replicas(
+            extent_map, second, select_wrong(first, second, True), undecided.seconds, start_seconds
+        )
+        is_undecided = (second.select_suspects() | second.select_busy()) & ~is_decided & ~is_void
+        undecided_again = self._defer_blocks(second, extent_map, is_undecided)
+        return ComparisonOutcome(result, undecided_again, second.addresses[is_void])
+
+    def _defer_blocks(
+        self, observation: Observation, extent_map: ExtentMap, mask: BoolArray
+    ) -> UndecidedBlocks | None:
+        if not mask.any():
+            return None
+        blocks = observation.select_blocks(mask).drop_bytes()
+        return UndecidedBlocks(
+            blocks, extent_map.select_holding(blocks.addresses), self._faults.get_time()
+        )
+
+    async def _merge_read_back(
+        self, plan: SourcePlan, earlier: Observation | None, result: ComparisonResult
+    ) -> ComparisonOutcome:
+        """`earlier` has the same blocks, and is a heal window old."""
+        client_index = plan.sources[0].index
+        await self._reporter.report_file_defects(client_index, result.file_defects)
+        if (found := result.first) is None:
+            return ComparisonOutcome(result)
+        # What a client was given is wrong whether or not it can be reproduced.
+        is_wrong = select_wrong(found, found, False)[0]
+        if earlier is not None:
+            earlier = earlier.select_blocks(np.isin(earlier.addresses, found.addresses))
+            is_wrong |= select_wrong(earlier, found, True)[0]
+        if is_wrong.any():
+            await self._reporter.report_read_back(client_index, found.select_blocks(is_wrong))
+        has_failed = found.contents[0] == UNREADABLE
+        is_undecided = (found.select_suspects() | found.select_busy()) & ~is_wrong & ~has_failed
+        return ComparisonOutcome(
+            result,
+            self._defer_blocks(found, plan.extent_map, is_undecided),
+            failed_reads=found.select_blocks(has_failed) if has_failed.any() else None,
+        )
+
+    async def _report_replicas(
+        self,
+        extent_map: ExtentMap,
+        found: Observation,
+        is_wrong: BoolArray,
+        generation_seconds: float,
+        start_seconds: float,
+    ) -> tuple[BoolArray, BoolArray]:
+        """Mark the blocks that need no further look, and those whose comparison is void."""
+        has_wrong: BoolArray = np.logical_or.reduce(is_wrong)
+        is_void = np.zeros_like(has_wrong)
+        if not has_wrong.any():
+            return has_wrong, is_void
+        addresses = found.addresses[has_wrong]
+        extent_map = extent_map.select_holding(addresses)
+        is_valid, is_due = await self.confirm_copies(extent_map, generation_seconds, start_seconds)
+        indexes = extent_map.units.get_member_indexes(addresses)
+        is_void[has_wrong] = ~is_valid[indexes]
+        is_proven = is_wrong & ~is_void
+        is_proven[:, has_wrong] &= is_due[:, indexes]
+        is_reported: BoolArray = np.logical_or.reduce(is_proven)
+        if is_reported.any():
+            wrong, proven = found.select_blocks(is_reported), is_proven[:, is_reported]
+            for servers, mask in extent_map.group_addresses(wrong.addresses):
+                mismatch = servers, wrong.select_blocks(mask), proven[:, mask]
+                await self._reporter.report_replicas(*mismatch)
+                self._late_heals.watch_mismatch(*mismatch, generation_seconds)
+        is_settled = (is_proven | ~(is_wrong | found.select_illegal())).all(axis=0)
+        return is_reported & is_settled, is_void
+
+    async def confirm_copies(
+        self, extent_map: ExtentMap, generation_seconds: float, start_seconds: float
+    ) -> tuple[BoolArray, BoolArray]:
+        """Ask the store and the machines what happened since a read that began at `start_seconds`.
+
+        Mark the members that no move, fault or heal window overlapped. Also mark, with one row per
+        copy, the copies that have been on their server for long enough to be right.
+        """
+        environment = self._environment
+        current = await environment.locator.query_locations(extent_map.units)
+        await self._faults.refresh()
+        is_valid = environment.compute_due_times(extent_map, generation_seconds) <= start_seconds
+        is_valid &= extent_map.mark_unchanged(current)
+        get_deadline = environment.locator.history.get_arrival_deadline
+        deadlines = [
+            [get_deadline(member, server) for server in location.servers]
+            for member, location in zip(
+                extent_map.units.members.tolist(), extent_map.locations, strict=True
+            )
+        ]
+        return is_valid, start_seconds >= np.array(deadlines).T

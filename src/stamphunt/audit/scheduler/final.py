@@ -1,0 +1,299 @@
+"""The final audit: passes over all parts, until one pass finds nothing left to do.
+
+The first pass does nearly all the work. A later one asks the store for the placement again, and
+repeats only the extents that have moved or had a fault since they were compared.
+"""
+
+import asyncio
+import math
+import secrets
+from collections import Counter
+from collections.abc import Iterator
+
+from stamphunt.audit.scheduler.checkpoints import AuditCheckpoints, FinalPlan, decode_record
+from stamphunt.audit.scheduler.client_files import ClientFileCheck
+from stamphunt.audit.scheduler.comparator import Comparator
+from stamphunt.audit.scheduler.environment import AuditEnvironment, Generation
+from stamphunt.audit.scheduler.late_heals import LateHealWatch
+from stamphunt.audit.scheduler.part import Part, PartState
+from stamphunt.audit.scheduler.progress import BlockCounts, ProgressDeadline
+from stamphunt.audit.scheduler.redundancy import RedundancyWatch
+from stamphunt.audit.scheduler.routes import RoutePool
+from stamphunt.audit.scheduler.sweep import RETRY_SECONDS, SweepServices
+from stamphunt.audit.scheduler.unreadable import UnreadableBlockCheck
+from stamphunt.audit.scope import Geometry
+from stamphunt.audit.timeouts import get_final_timeout
+from stamphunt.targets.extents import EXTENTS_PER_QUERY
+from stamphunt.transport.method import RpcError
+
+_TICK_SECONDS = 1.0
+_MAX_TABLE_PARTS = 1024
+_EXTENT_PARTS_PER_WORKER = 2  # at the same time; each reads from many servers
+_PASSES_THAT_FOLLOW_MOVES = 3
+_MAX_FOLLOWED_EXTENTS = 1 << 25  # between passes; each costs 6 bytes
+_MAX_PASSES = 20
+_MAX_PLANS = 4
+_MAX_REASONS = 20
+
+
+class FinalAudit:
+    def __init__(
+        self,
+        environment: AuditEnvironment,
+        comparator: Comparator,
+        late_heals: LateHealWatch,
+        redundancy: RedundancyWatch,
+        is_durable: bool,
+    ) -> None:
+        self._environment = environment
+        self._comparator = comparator
+        self._late_heals = late_heals
+        self._redundancy = redundancy
+        self._faults = environment.faults
+        self._spec = environment.context.spec
+        self._checkpoints = AuditCheckpoints(environment.context.metadata if is_durable else None)
+        self._deadline = ProgressDeadline(self._faults, get_final_timeout(self._spec))
+        self._unreadable = UnreadableBlockCheck(environment, comparator)
+        self._client_files: ClientFileCheck | None = None
+        self._states: list[PartState] = []
+        self._running_parts: dict[int, Part] = {}
+        self._idle_counts = BlockCounts()  # of the parts that are not running
+        self._step = ""  # what the audit itself waits for, outside its parts
+        self._abort_reason = ""
+        self.begin_seconds = self._faults.get_time()
+        self.scan_begin_seconds: float | None = None
+        self.resumed_counts = BlockCounts()  # what an earlier coordinator had done
+        self.end_seconds: float | None = None
+        self.is_complete = False
+
+    async def run(self, is_settled: bool) -> None:
+        try:
+            async with asyncio.TaskGroup() as group:
+                saving = group.create_task(self._checkpoints.run())
+                auditing = group.create_task(self._audit_store(is_settled))
+                reporter = self._environment.reporter
+                await self._deadline.wait_for_task(auditing, reporter.get_finding_count)
+                saving.cancel()
+                auditing.cancel()
+        finally:
+            self.end_seconds = self._faults.get_time()
+
+    def count_blocks(self) -> BlockCounts:
+        counts = self._idle_counts
+        for part in self._running_parts.values():
+            counts = counts.add_counts(part.count_blocks())
+        return counts
+
+    def get_first_due_time(self) -> float:
+        """Return when the first blocks can be read."""
+        sweeps = (sweep for part in self._running_parts.values() for sweep in part.sweeps)
+        due_seconds = min((sweep.due_seconds for sweep in sweeps), default=math.inf)
+        window_end = self._faults.get_time() + self._spec.contract.heal_window
+        return due_seconds if due_seconds < math.inf else window_end
+
+    def describe_wait(self) -> str:
+        """Say what the audit waits for. Empty while it reads."""
+        now = self._faults.get_time()
+        sweeps = [sweep for part in self._running_parts.values() for sweep in part.sweeps]
+        if self._step or self.end_seconds is not None:
+            return self._step
+        if any(sweep.is_reading and not sweep.problem for sweep in sweeps):
+            return ""
+        if problems := self._list_problems():
+            return f"the end of a problem ({problems[0]})"
+        if now < self._get_heal_wait_deadline():
+            return "stale replicas to heal, to tell late_heal from replica_mismatch"
+        return "a heal window" if sweeps else ""
+
+    def get_pending_reasons(self, counts: BlockCounts) -> list[str]:
+        """Say what keeps the audit from being positive evidence. Ordinary progress is no reason."""
+        reasons = []
+        extent_count = counts.extents_without_servers
+        has_servers = any(self._environment.locator.history.member_counts)
+        if extent_count and has_servers:
+            reasons.append(
+                f"the replicas of {extent_count:,} extent(s) with data were not compared, "
+                "because the adapter names no server for them"
+            )
+        elif extent_count or (self._spec.contract.compare_replicas and not self._spec.server_names):
+            reasons.append(
+                "the replicas were not compared, because the adapter cannot read them; "
+                "contract.compare_replicas = false qualifies a store without them"
+            )
+        if self._unreadable.has_stopped_read_back:
+            reasons.append("the read-back was stopped after the first unreadable blocks")
+        problems = self._list_problems()
+        if self._abort_reason:
+            problems = [f"the final audit gave up: {self._abort_reason}"]
+        elif self.end_seconds is not None and not self.is_complete and not problems:
+            cause = f"it waited for {self._step or 'the history nodes, a scanner or a client host'}"
+            timeout = self._deadline.timeout
+            problems = [f"the final audit made no progress for {timeout:g} s while {cause}"]
+        if len(problems) > _MAX_REASONS:
+            more = f"blocks are pending for {len(problems) - _MAX_REASONS} more reasons"
+            problems[_MAX_REASONS:] = [more]
+        return reasons + problems
+
+    def _list_problems(self) -> list[str]:
+        counts: Counter[tuple[bool, str]] = Counter()
+        for part in self._running_parts.values():
+            for sweep in part.sweeps:
+                if sweep.problem:
+                    is_read_back = sweep is not part.replicas
+                    copy_count = 1 if is_read_back else self._spec.contract.replica_count
+                    pending = sweep.cursors.total_count - sweep.count_finished_blocks()
+                    pending = pending or sweep.cursors.total_count  # compared, but not confirmed
+                    counts[is_read_back, sweep.problem] += pending * copy_count
+        problems = []
+        for (is_read_back, problem), count in sorted(counts.items()):
+            subject = "blocks were not read back" if is_read_back else "replica blocks are pending"
+            problems.append(f"{count:,} {subject}: {problem}")
+        file_problems = self._client_files.problems.values() if self._client_files else []
+        return problems + sorted(set(file_problems))
+
+    def _get_heal_wait_deadline(self) -> float:
+        if self._unreadable.has_proven_loss:
+            return -math.inf
+        return max(self._late_heals.get_wait_deadline(), self._redundancy.get_wait_deadline())
+
+    def _note_scan_begin(self) -> None:
+        if self.scan_begin_seconds is None:
+            self.scan_begin_seconds = self._faults.get_time()
+
+    async def _audit_store(self, is_settled: bool) -> None:
+        self._step = "the metadata store"
+        plan = await self._checkpoints.load_plan()
+        records = await self._checkpoints.load_records(plan) if plan else {}
+        self._step = "the history nodes"
+        generation = plan.generation if plan else await self._environment.take_generation()
+        services = SweepServices(
+            environment=self._environment,
+            comparator=self._comparator,
+            generation=Generation(generation.positions, -math.inf) if is_settled else generation,
+            deadline=self._deadline,
+            routes=RoutePool(self._spec.get_node_count("client"), self._environment.route_count),
+            unreadable=self._unreadable,
+            note_scan_begin=self._note_scan_begin,
+        )
+        for _ in range(_MAX_PLANS):
+            geometry = await self._wait_for_geometry()
+            if plan is None or plan.geometry != geometry:
+                plan, records = self._create_plan(geometry, generation), {}
+                self._checkpoints.save_plan(plan)
+            self._load_states(plan, records)
+            if await self._follow_plan(services, plan):
+                return
+        self._abort_reason = f"the placement table changed its dimensions {_MAX_PLANS} times"
+
+    async def _wait_for_geometry(self) -> Geometry:
+        self._step = "the placement query"
+        while True:
+            try:
+                return await self._environment.locator.get_geometry()
+            except RpcError as error:
+                self._step = f"the placement ({error})"
+                await asyncio.sleep(RETRY_SECONDS)
+
+    def _create_plan(self, geometry: Geometry, generation: Generation) -> FinalPlan:
+        locator = self._environment.locator
+        if locator.has_table:
+            part_count = min(len(locator.history.member_counts), _MAX_TABLE_PARTS)
+        else:
+            part_count = max(-(-geometry.period // EXTENTS_PER_QUERY), self._get_concurrency())
+        return FinalPlan(
+            secrets.token_hex(8), geometry, min(part_count, geometry.period), generation
+        )
+
+    def _get_concurrency(self) -> int:
+        if self._environment.locator.has_table:
+            return _MAX_TABLE_PARTS
+        return _EXTENT_PARTS_PER_WORKER * self._spec.get_node_count("checker")
+
+    def _load_states(self, plan: FinalPlan, records: dict[int, bytes]) -> None:
+        self._states = [PartState() for _ in range(plan.part_count)]
+        self._running_parts, self._idle_counts = {}, BlockCounts()
+        for index, record in records.items():
+            self._states[index] = PartState(record, decode_record(record).counts)
+            self._idle_counts = self._idle_counts.add_counts(self._states[index].counts)
+            self._note_scan_begin()
+        self.resumed_counts = self._idle_counts
+
+    async def _follow_plan(self, services: SweepServices, plan: FinalPlan) -> bool:
+        """Save the cursors while the passes run. Return False if the plan has become void."""
+        saved_revisions: dict[Part, int] = {}
+        async with asyncio.TaskGroup() as group:
+            passes = group.create_task(self._run_passes(services, plan))
+            while not (await asyncio.wait([passes], timeout=_TICK_SECONDS))[0]:
+                if self._environment.locator.geometry != plan.geometry:
+                    passes.cancel()
+                    return False
+                revisions = {part: part.get_revision() for part in self._running_parts.values()}
+                for index, part in self._running_parts.items():
+                    if revisions[part] != saved_revisions.get(part, 0):
+                        self._checkpoints.save_record(plan, index, part.encode_checkpoint())
+                saved_revisions = revisions
+                if (deadline := self._get_heal_wait_deadline()) > self._faults.get_time():
+                    self._deadline.note_progress(deadline)
+        return True
+
+    async def _run_passes(self, services: SweepServices, plan: FinalPlan) -> None:
+        self._client_files = None
+        for pass_count in range(1, _MAX_PASSES + 1):
+            self._step = "the machines to report their faults"
+            start_seconds = self._faults.get_time()
+            await self._faults.refresh()
+            self._step = ""
+            has_worked, servers = await self._run_pass(services, plan, pass_count)
+            if self._client_files is None and not self._unreadable.has_stopped_read_back:
+                self._client_files = ClientFileCheck(services)
+                await self._client_files.run()
+            await self._settle_shortages()
+            self._step = "the machines to report their faults"
+            await self._faults.refresh()
+            fault_seconds = self._faults.health.get_last_fault_begin(servers or None)
+            if not has_worked and fault_seconds < start_seconds:
+                self._step, self.is_complete = "", True
+                return
+        self._abort_reason = f"replicas were still being lost after {_MAX_PASSES} passes"
+
+    async def _settle_shortages(self) -> None:
+        while True:
+            try:
+                return await self._redundancy.examine_shortages(self.begin_seconds)
+            except RpcError as error:
+                self._step = f"the check of the under-replicated extents ({error})"
+                await asyncio.sleep(RETRY_SECONDS)
+
+    async def _run_pass(
+        self, services: SweepServices, plan: FinalPlan, pass_count: int
+    ) -> tuple[bool, set[int]]:
+        """Return whether the pass read anything, and the servers that hold the data."""
+        concurrency = min(plan.part_count, self._get_concurrency())
+        has_worked, servers = False, set[int]()
+
+        async def run_parts(indexes: Iterator[int]) -> None:
+            nonlocal has_worked
+            for index in indexes:
+                state = self._states[index]
+                if state.moves and pass_count > _PASSES_THAT_FOLLOW_MOVES:
+                    state.moves.ignore_further_moves()
+                part = self._running_parts[index] = Part(services, plan, index, state, concurrency)
+                self._idle_counts = self._idle_counts.add_counts(state.counts, -1)
+                await part.run(self._get_heal_wait_deadline)
+                self._close_part(plan, index)
+                has_worked |= any(sweep.has_started for sweep in part.sweeps)
+                servers.update(part.servers)
+
+        indexes = iter(range(plan.part_count))
+        async with asyncio.TaskGroup() as group:
+            for _ in range(concurrency):
+                group.create_task(run_parts(indexes))
+        return has_worked, servers
+
+    def _close_part(self, plan: FinalPlan, index: int) -> None:
+        part = self._running_parts.pop(index)
+        self._states[index] = part.get_state(plan.geometry.period <= _MAX_FOLLOWED_EXTENTS)
+        self._idle_counts = self._idle_counts.add_counts(self._states[index].counts)
+        if part.get_revision():
+            self._checkpoints.save_record(plan, index, part.encode_checkpoint())
+        self._deadline.note_progress()

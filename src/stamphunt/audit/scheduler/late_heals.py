@@ -1,0 +1,142 @@
+"""Keeps reading reported mismatches. One that heals by itself becomes a `late_heal`."""
+
+import asyncio
+import contextlib
+import math
+from dataclasses import dataclass
+from typing import NoReturn
+
+import numpy as np
+
+from stamphunt.audit.extent_map import Servers
+from stamphunt.audit.scheduler.environment import AuditEnvironment
+from stamphunt.audit.scheduler.heal_timer import HealTimer
+from stamphunt.audit.scope import NO_ADDRESSES, Ranges
+from stamphunt.audit.timeouts import get_late_heal_wait
+from stamphunt.audit.worker.observation import Observation
+from stamphunt.audit.worker.sources import SourceError
+from stamphunt.model.arrays import BoolArray
+from stamphunt.model.content import MISSING
+from stamphunt.runtime.tasks import gather_results
+from stamphunt.transport.method import RpcError
+
+_TICK_SECONDS = 0.25
+_MIN_POLL_SECONDS = 0.5
+_POLL_SHARE_OF_AGE = 0.1  # also the relative error of a measured time
+_MAX_WATCHED_WINDOWS = 10
+_MIN_WATCHED_SECONDS = 120.0
+_MAX_WATCHED_BLOCKS = 1 << 16
+_MAX_WATCHED_MISMATCHES = 512
+
+
+@dataclass(eq=False)
+class _Mismatch:
+    servers: Servers
+    observation: Observation
+    is_wrong: BoolArray  # by copy and block
+    origin_seconds: float  # from which its heal window counted
+    reported_seconds: float
+    polled_seconds: float
+    progress_seconds: float  # when it was reported, or some of its blocks last healed
+
+
+class LateHealWatch:
+    def __init__(self, environment: AuditEnvironment, heal_timer: HealTimer) -> None:
+        self._heal_timer = heal_timer
+        self._environment = environment
+        self._faults = environment.faults
+        self._spec = environment.context.spec
+        self._mismatches: list[_Mismatch] = []
+
+    def watch_mismatch(
+        self, servers: Servers, found: Observation, is_wrong: BoolArray, generation_seconds: float
+    ) -> None:
+        """Watch the blocks of `found` that are stale or absent on some copies and right on one."""
+        is_healable = ((found.contents >= 0) | (found.contents == MISSING)).all(axis=0)
+        is_healable &= found.history.is_quiet & ~found.select_illegal().all(axis=0)
+        watched = np.concatenate(
+            [NO_ADDRESSES, *(item.observation.addresses for item in self._mismatches)]
+        )
+        is_healable &= ~np.isin(found.addresses, watched)
+        is_healable &= np.cumsum(is_healable) <= _MAX_WATCHED_BLOCKS - len(watched)
+        if not is_healable.any() or len(self._mismatches) >= _MAX_WATCHED_MISMATCHES:
+            return
+        now, is_wrong = self._faults.get_time(), is_wrong[:, is_healable]
+        wrong_servers = np.array(servers)[np.logical_or.reduce(is_wrong, axis=1)].tolist()
+        origins = (
+            self._faults.health.get_last_fault_end(wrong_servers),
+            generation_seconds,
+            now - self._spec.contract.heal_window,
+        )
+        observation = found.select_blocks(is_healable).drop_bytes()
+        for server, mask in zip(servers, is_wrong, strict=True):
+            if mask.any():
+                self._heal_timer.add_mismatch(server, observation.addresses[mask])
+        origin_seconds = next(filter(math.isfinite, origins))
+        self._mismatches.append(
+            _Mismatch(servers, observation, is_wrong, origin_seconds, now, now, now)
+        )
+
+    def get_wait_deadline(self) -> float:
+        """Return until when the final audit waits for a mismatch to heal."""
+        latest = max((item.progress_seconds for item in self._mismatches), default=-math.inf)
+        return latest + get_late_heal_wait(self._spec)
+
+    async def run(self) -> NoReturn:
+        lifetime = max(_MAX_WATCHED_WINDOWS * self._spec.contract.heal_window, _MIN_WATCHED_SECONDS)
+        while True:
+            await asyncio.sleep(_TICK_SECONDS)
+            now = self._faults.get_time()
+            await gather_results(
+                self._poll_mismatch(item)
+                for item in list(self._mismatches)
+                if now - item.polled_seconds
+                >= max(_MIN_POLL_SECONDS, _POLL_SHARE_OF_AGE * (now - item.reported_seconds))
+            )
+            self._mismatches = [
+                item
+                for item in self._mismatches
+                if item.is_wrong.size
+                and now < item.reported_seconds + lifetime
+                and not self._has_new_fault(item)
+            ]
+
+    def _has_new_fault(self, mismatch: _Mismatch) -> bool:
+        """The recovery from another fault can repair a copy that would never have healed."""
+        return self._faults.health.get_last_fault_end(mismatch.servers) > mismatch.reported_seconds
+
+    async def _poll_mismatch(self, mismatch: _Mismatch) -> None:
+        mismatch.polled_seconds = self._faults.get_time()
+        with contextlib.suppress(SourceError, RpcError):
+            is_healed, is_overwritten = await self._read_again(mismatch.observation)
+            now = self._faults.get_time()
+            if is_healed.any() and not self._has_new_fault(mismatch):
+                await self._environment.reporter.report_replicas(
+                    mismatch.servers,
+                    mismatch.observation.select_blocks(is_healed),
+                    mismatch.is_wrong[:, is_healed],
+                    heal_seconds=now - mismatch.origin_seconds,
+                )
+                mismatch.progress_seconds = now
+            is_kept = ~is_healed & ~is_overwritten
+            mismatch.observation = mismatch.observation.select_blocks(is_kept)
+            mismatch.is_wrong = mismatch.is_wrong[:, is_kept]
+
+    async def _read_again(self, first: Observation) -> tuple[BoolArray, BoolArray]:
+        """Mark the blocks that are now right on all copies, and those that were written again."""
+        environment, addresses = self._environment, first.addresses
+        is_healed, is_overwritten = np.zeros((2, len(addresses)), np.bool_)
+        located = await environment.locator.locate_blocks(addresses)
+        for extent_map in located.split_by_copy_count():
+            plan, is_held = (
+                environment.plan_sources(extent_map),
+                extent_map.units.contains(addresses),
+            )
+            result = await environment.observe_blocks(
+                plan, Ranges.from_addresses(addresses[is_held]), first.end_positions
+            )
+            assert result.first is not None
+            is_overwritten[is_held] = ~result.first.history.is_quiet
+            if plan.copy_count >= self._spec.contract.replica_count:
+                is_healed[is_held] = ~result.first.select_suspects()
+        return is_healed & ~is_overwritten, is_overwritten

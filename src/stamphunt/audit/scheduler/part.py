@@ -1,0 +1,254 @@
+"""One part of the final audit: its replicas are compared, and then its blocks are read back."""
+
+import asyncio
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import cache
+
+import numpy as np
+
+from stamphunt.audit.extent_map import ExtentMap, Servers
+from stamphunt.audit.scheduler.checkpoints import (
+    FinalPlan,
+    PartRecord,
+    decode_record,
+    encode_record,
+)
+from stamphunt.audit.scheduler.cursors import Cursors, MoveTracker
+from stamphunt.audit.scheduler.progress import BlockCounts
+from stamphunt.audit.scheduler.read_back_sweep import ReadBackSweep
+from stamphunt.audit.scheduler.replica_sweep import ReplicaSweep
+from stamphunt.audit.scheduler.sweep import Sweep, SweepServices
+from stamphunt.audit.scope import Ranges, Scope
+from stamphunt.model.arrays import BoolArray
+from stamphunt.model.placement import ExtentState
+from stamphunt.targets.placement_client import LocatedExtent, PlacementUnavailableError
+
+MAX_FAULT_RESTARTS = 10  # a server that keeps crashing must not postpone the verdict
+
+_TICK_SECONDS = 0.25
+_LOCATION_LIFETIME_SECONDS = 1.0
+_UNKNOWN_LOCATION = LocatedExtent((), ExtentState.UNKNOWN)
+
+
+@dataclass
+class PartState:
+    """What remains of a part between two passes of the final audit."""
+
+    record: bytes = b""  # an encoded PartRecord
+    counts: BlockCounts = BlockCounts()  # noqa: RUF009
+    moves: MoveTracker | None = None
+    fault_restart_count: int = 0
+
+
+class Part:
+    def __init__(
+        self,
+        services: SweepServices,
+        plan: FinalPlan,
+        index: int,
+        state: PartState,
+        concurrent_count: int,
+    ) -> None:
+        """`concurrent_count` is the number of parts that run at the same time."""
+        self._services = services
+        self._environment = environment = services.environment
+        self._faults = environment.faults
+        self._spec = spec = environment.context.spec
+        self._scope = _create_scope(services, plan, index)
+        member_count = len(self._scope.units.members)
+        self._moves = state.moves or MoveTracker(member_count)
+        self._fault_restart_count = state.fault_restart_count
+        self._extent_map = ExtentMap(self._scope.units, [_UNKNOWN_LOCATION] * member_count)
+        self._located_time = -math.inf
+        self._is_confirmed = False  # by a placement query in this pass
+        self._location_lock = asyncio.Lock()
+        records = iter(decode_record(state.record).sweeps if state.record else [])
+        first_slot = index * (services.routes.size + 1)
+        self.replicas: ReplicaSweep | None = None
+        if spec.contract.compare_replicas and spec.server_names:
+            per_server = -(
+                -concurrent_count * spec.contract.replica_count // len(spec.server_names)
+            )
+            cursors = Cursors(self._scope, next(records, None))
+            self.replicas = ReplicaSweep(services, cursors, first_slot, per_server)
+        self.read_backs = [
+            ReadBackSweep(services, Cursors(scope, next(records, None)), slot)
+            for slot, scope in enumerate(
+                _split_by_file(self._scope, -(-services.routes.size // concurrent_count)),
+                first_slot + 1,
+            )
+        ]
+        self.sweeps: list[Sweep] = [*filter(None, [self.replicas]), *self.read_backs]
+        # A sweep applies its resets between two steps, so that no running batch overwrites them.
+        self._moved = {sweep: np.zeros(member_count, np.bool_) for sweep in self.sweeps}
+        self.servers: set[int] = set()
+
+    def get_revision(self) -> int:
+        """Return a number that grows with each change of the cursors, from 0."""
+        return sum(sweep.cursors.revision for sweep in self.sweeps)
+
+    def count_blocks(self) -> BlockCounts:
+        read_back = sum(_count_read_blocks(sweep, 1) for sweep in self.read_backs)
+        passed = sum(sweep.count_finished_blocks() for sweep in self.read_backs)
+        if (sweep := self.replicas) is None:
+            return BlockCounts(passed_by_read_back=passed, read_back=read_back)
+        compared = sweep.count_finished_blocks()
+        if sweep.lacks_servers.any():
+            units = self._scope.units.select_members(sweep.lacks_servers)
+            compared -= Scope(self._scope.ranges, units).count_blocks()
+        counts = self._extent_map.count_copies()
+        copy_count = max(self._spec.contract.replica_count, int(counts.min()))
+        read_count = _count_read_blocks(sweep, copy_count)
+        return BlockCounts(
+            compared=compared,
+            replicas_read=read_count,
+            replicas_skipped=max(0, compared * copy_count - read_count),
+            passed_by_read_back=passed,
+            read_back=read_back,
+            extents_without_servers=int(sweep.lacks_servers.sum()),
+        )
+
+    def encode_checkpoint(self) -> bytes:
+        """Leave out the extents without all copies, whose heal a restart would not notice."""
+        lacks_copies = self._environment.locator.history.lacks_copies
+        is_excluded = self._extent_map.mark_members(lambda _, location: lacks_copies(location))
+        return self._encode_record(is_excluded, is_for_restart=True)
+
+    def get_state(self, keeps_locations: bool) -> PartState:
+        record = self._encode_record(
+            np.zeros(len(self._scope.units.members), np.bool_), is_for_restart=False
+        )
+        moves = self._moves if keeps_locations else None
+        return PartState(record, self.count_blocks(), moves, self._fault_restart_count)
+
+    async def run(self, get_heal_wait_deadline: Callable[[], float]) -> None:
+        """Return once every sweep is complete, or was stopped after a proven loss."""
+        tasks: dict[Sweep, asyncio.Task[None]] = {}
+        start_seconds = self._faults.get_time()
+        async with asyncio.TaskGroup() as group:
+            while True:
+                has_new_fault = (
+                    self._faults.health.get_last_fault_begin(self.servers or None) > start_seconds
+                )
+                if has_new_fault:
+                    start_seconds = self._faults.get_time()
+                    self._fault_restart_count += 1
+                runnable = self._select_runnable_sweeps(tasks, get_heal_wait_deadline)
+                for sweep in [item for item in tasks if has_new_fault or item not in runnable]:
+                    tasks.pop(sweep).cancel()
+                if has_new_fault:
+                    continue
+                for sweep in runnable:
+                    if sweep not in tasks or (tasks[sweep].done() and self._moved[sweep].any()):
+                        tasks[sweep] = group.create_task(sweep.run(self._locate_members))
+                if running := [task for task in tasks.values() if not task.done()]:
+                    await asyncio.wait(
+                        running, timeout=_TICK_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                    )
+                elif runnable == self._list_required_sweeps():
+                    return
+                else:
+                    await asyncio.sleep(_TICK_SECONDS)
+
+    def _list_required_sweeps(self) -> list[Sweep]:
+        if self._services.unreadable.has_stopped_read_back:
+            return [*filter(None, [self.replicas])]
+        return self.sweeps
+
+    def _select_runnable_sweeps(
+        self, tasks: dict[Sweep, asyncio.Task[None]], get_heal_wait_deadline: Callable[[], float]
+    ) -> list[Sweep]:
+        """A read may repair a replica and destroy the evidence, so the read-back comes last."""
+        if self._fault_restart_count > MAX_FAULT_RESTARTS:
+            for sweep in self.sweeps:
+                sweep.set_problem(
+                    f"faults interrupted their audit more than {MAX_FAULT_RESTARTS} times"
+                )
+            return []
+        if (replicas := self.replicas) is not None:
+            is_comparing = replicas not in tasks or not (tasks[replicas].done() or replicas.problem)
+            if is_comparing or self._faults.get_time() < get_heal_wait_deadline():
+                return [replicas]
+        return self._list_required_sweeps()
+
+    def _encode_record(self, is_excluded: BoolArray, is_for_restart: bool) -> bytes:
+        records = []
+        for sweep in self.sweeps:
+            is_reset = is_excluded | self._moved[sweep]
+            if isinstance(sweep, ReplicaSweep):
+                is_reset |= sweep.lacks_servers
+            records.append(sweep.cursors.copy_record(is_reset, is_for_restart))
+        return encode_record(PartRecord(self.count_blocks(), records))
+
+    async def _locate_members(self, sweep: Sweep) -> ExtentMap:
+        """Also reset the members of `sweep` that a move or a fault has hit since their batch."""
+        try:
+            await self._update_locations()
+        except PlacementUnavailableError:
+            if sweep is self.replicas:  # the read-back needs no location
+                raise
+        is_moved, self._moved[sweep] = self._moved[sweep], np.zeros_like(self._moved[sweep])
+        sweep.reset_members(is_moved | self._select_faulted(sweep))
+        sweep.cursors.set_validation_time(self._faults.get_time())
+        if sweep is self.replicas and sweep.is_complete and not self._is_confirmed:
+            raise PlacementUnavailableError("the placement query failed for some of their extents")
+        return self._extent_map
+
+    async def _update_locations(self) -> None:
+        loop, locator = asyncio.get_running_loop(), self._environment.locator
+        async with self._location_lock:
+            is_recent = loop.time() < self._located_time + _LOCATION_LIFETIME_SECONDS
+            if is_recent and not locator.is_tracked(self._scope.units):
+                return
+            locate = locator.get_locations if self._is_confirmed else locator.query_locations
+            self._extent_map = extent_map = await locate(self._scope.units)
+            self._located_time = loop.time()
+        self._is_confirmed |= all(
+            item.state != ExtentState.UNKNOWN for item in extent_map.locations
+        )
+        self.servers = {server for item in set(extent_map.locations) for server in item.servers}
+        # A running batch has progress too, although its cursors have not moved yet.
+        has_started = any(sweep.has_started or sweep.cursors.passed_count for sweep in self.sweeps)
+        has_moved = self._moves.select_moved(
+            extent_map, self._spec.contract.replica_count, has_started
+        )
+        for is_moved in self._moved.values():
+            is_moved |= has_moved
+
+    def _select_faulted(self, sweep: Sweep) -> BoolArray:
+        """A read-back during a fault is valid until that fault ends."""
+        validated_seconds, health = sweep.cursors.record.validated_seconds, self._faults.health
+        is_read_back = sweep is not self.replicas
+
+        @cache
+        def has_faulted(servers: Servers) -> bool:
+            if not servers and self.replicas is not None:
+                return False
+            fault_end = health.get_last_fault_end(servers or None)
+            return validated_seconds < fault_end and not (is_read_back and fault_end == math.inf)
+
+        return self._extent_map.mark_members(lambda _, location: has_faulted(location.servers))
+
+
+def _create_scope(services: SweepServices, plan: FinalPlan, index: int) -> Scope:
+    layout, geometry = services.environment.context.spec.layout, plan.geometry
+    first, end = (number * geometry.period // plan.part_count for number in (index, index + 1))
+    ranges = Ranges.from_files(layout, layout.file_blocks)
+    if geometry.period == layout.file_count * geometry.units_per_file:
+        ranges = ranges.clip(geometry.get_start_address(first), geometry.get_start_address(end))
+    return Scope(ranges, geometry.create_units(np.arange(first, end)))
+
+
+def _split_by_file(scope: Scope, count: int) -> list[Scope]:
+    files = scope.ranges
+    return [
+        Scope(Ranges(files.starts[indexes], files.ends[indexes]), scope.units)
+        for indexes in np.array_split(np.arange(len(files)), min(count, len(files)))
+    ]
+
+
+def _count_read_blocks(sweep: Sweep, copy_count: int) -> int:
+    record = sweep.cursors.record
+    return max(0, int(record.read_counts.sum()) - len(record.open_addresses) * copy_count)

@@ -1,0 +1,67 @@
+"""The sweep that reads every written or prefilled block through the client interface."""
+
+from contextlib import AbstractAsyncContextManager
+
+import numpy as np
+
+from stamphunt.audit.extent_map import ExtentMap
+from stamphunt.audit.protocol import ScanOptions
+from stamphunt.audit.scheduler.environment import FloatArray
+from stamphunt.audit.scheduler.sweep import Sweep
+from stamphunt.audit.scope import Ranges
+from stamphunt.model.arrays import BoolArray, Int64Array
+from stamphunt.model.layout import split_address
+
+_FIRST_BATCH_DIVISOR = 4  # smaller first batches spread better over the hosts
+_SCAN_OPTIONS = ScanOptions(keep_invalid_bytes=True, may_end_early=True)
+
+
+class ReadBackSweep(Sweep):
+    _has_slow_failures = False
+
+    def _get_first_limit(self) -> int:
+        return max(1, self._written_limit // _FIRST_BATCH_DIVISOR)
+
+    def _reserve_route(self) -> AbstractAsyncContextManager[int]:
+        return self._services.routes.reserve_route()
+
+    def _classify_members(self, extent_map: ExtentMap) -> Int64Array:
+        return np.zeros_like(extent_map.units.members)
+
+    def _compute_due_times(self, extent_map: ExtentMap) -> FloatArray:
+        """Clients must be served during a fault too, so only ended faults delay a read-back."""
+        start_seconds = self._services.generation.seconds
+        return self._environment.compute_due_times(extent_map, start_seconds, ended_only=True)
+
+    def _has_capacity(self) -> bool:
+        """Where each error takes seconds, the failed blocks are examined before any others."""
+        has_failed_blocks = self._has_slow_failures and len(self.cursors.record.open_addresses) > 0
+        return super()._has_capacity() and not has_failed_blocks
+
+    async def _advance_members(
+        self, extent_map: ExtentMap, mask: BoolArray, ranges: Ranges
+    ) -> None:
+        end, outcome = await self._compare_batch(extent_map, ranges, _SCAN_OPTIONS)
+        self._has_slow_failures = outcome.result.has_ended_early and bool(outcome.failed_reads)
+        self._apply_outcome(outcome)
+        self.cursors.advance_members(mask, end, outcome.result.read_counts)
+        self._services.deadline.note_progress()
+
+    async def _repeat_blocks(self, extent_map: ExtentMap, addresses: Int64Array) -> None:
+        async with self._reserve_route() as client_index:
+            outcome = await self._compare_ranges(
+                extent_map, Ranges.from_addresses(addresses), _SCAN_OPTIONS, None, client_index
+            )
+        self._apply_outcome(outcome, addresses[addresses < outcome.result.end])
+        if outcome.failed_reads is None:
+            return
+        self._note_read()
+        failed = outcome.failed_reads.addresses
+        file_index, block = split_address(int(failed[0]))
+        path = self._environment.context.spec.layout.get_path(file_index)
+        self.problem = f"the store answers their reads with errors, as in {path}, block {block}"
+        self.cursors.close_addresses(
+            await self._services.unreadable.resolve_blocks(
+                extent_map, failed, self._services.generation, self._note_read
+            )
+        )

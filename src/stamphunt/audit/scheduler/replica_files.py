@@ -1,0 +1,176 @@
+"""What a scan of blocks cannot see: bytes past the end of a file, and servers that share a file."""
+
+from collections import defaultdict
+
+import numpy as np
+
+from stamphunt.audit import protocol
+from stamphunt.audit.extent_map import ExtentMap, Servers
+from stamphunt.audit.protocol import FilesRequest, FileStatus
+from stamphunt.audit.scheduler.sweep import SweepServices
+from stamphunt.audit.scope import Ranges
+from stamphunt.audit.worker.sources import SourceGroup
+from stamphunt.model.content import MISSING
+from stamphunt.model.findings import Finding, FindingKind, ReplicaEvidence, classify_content
+from stamphunt.model.layout import FILE_SHIFT, make_address
+from stamphunt.stamp.blocks import describe_sectors, identify_bytes
+from stamphunt.transport.method import RpcError
+
+_FILES_PER_REQUEST = 128
+
+_Statuses = dict[int, FileStatus]  # of one file, by server index
+
+
+class FileCheckDisturbedError(RpcError):
+    """A fault or a move overlapped the check, so it gave no result."""
+
+
+async def check_replica_files(
+    services: SweepServices, extent_map: ExtentMap, ranges: Ranges
+) -> None:
+    """Check the whole-file copies that hold blocks of `ranges`, after their heal window."""
+    by_set: dict[Servers, list[int]] = defaultdict(list)
+    for index, location in enumerate(extent_map.locations):
+        if not location.key:
+            by_set[location.servers].append(index)
+    for indexes in by_set.values():
+        held = extent_map.select_members(np.isin(np.arange(len(extent_map.locations)), indexes))
+        files = (ranges.starts[held.units.select_overlapping(ranges)] >> FILE_SHIFT).tolist()
+        for start in range(0, len(files), _FILES_PER_REQUEST):
+            await _FileCheck(services, held).check_files(files[start : start + _FILES_PER_REQUEST])
+
+
+class _FileCheck:
+    def __init__(self, services: SweepServices, extent_map: ExtentMap) -> None:
+        """All of `extent_map` is on one replica set."""
+        self._services = services
+        self._environment = environment = services.environment
+        self._extent_map = extent_map
+        self._servers = extent_map.locations[0].servers
+        self._registry = registry = environment.locator.registry
+        spec = environment.context.spec
+        self._layout = spec.layout
+        machines = spec.machine_indexes.get("server", [0] * len(spec.server_names))
+        self._machines = {
+            server: machines[registry.get_scanner_index(server) or 0] for server in self._servers
+        }
+
+    async def check_files(self, file_indexes: list[int]) -> None:
+        """Report the defects that two consecutive inspections agree on."""
+        start_seconds = self._environment.faults.get_time()
+        first = await self._inspect_files(file_indexes)
+        findings = []
+        for file_index, statuses in first.items():
+            findings += self._find_long_files(file_index, statuses)
+            findings += await self._find_shared_files(file_index, statuses)
+        if not findings:
+            return
+        if await self._inspect_files(file_indexes) != first:
+            raise FileCheckDisturbedError(
+                "a replica file changed its size or inode during its check"
+            )
+        firsts = [self._get_first_address(finding.address >> FILE_SHIFT) for finding in findings]
+        is_valid, is_due = await self._services.comparator.confirm_copies(
+            self._extent_map.select_holding(np.array(firsts)),
+            self._services.generation.seconds,
+            start_seconds,
+        )
+        if not (is_valid.all() and is_due.all()):
+            raise FileCheckDisturbedError(
+                "a fault or a move overlapped the check of a replica file"
+            )
+        await self._environment.reporter.report_findings(findings)
+
+    def _get_first_address(self, file_index: int) -> int:
+        """Return the replica set's first block of the file."""
+        start = np.array([make_address(file_index, 0)])
+        file = Ranges(start, start + self._layout.file_blocks)
+        return int(self._extent_map.units.intersect(file, 1).starts[0])
+
+    async def _inspect_files(self, file_indexes: list[int]) -> dict[int, _Statuses]:
+        environment = self._environment
+        shares_machine = len(set(self._machines.values())) < len(self._servers)
+        plan = environment.plan_sources(self._extent_map)
+        replies = await SourceGroup(
+            environment.context, plan, environment.workers.statistics
+        ).call_all(
+            protocol.INSPECT_FILES,
+            lambda source: FilesRequest(source.index, file_indexes, shares_machine),
+        )
+        statuses: dict[int, _Statuses] = defaultdict(dict)
+        for server, reply in zip(self._servers, replies, strict=True):
+            for status in reply:
+                statuses[status.file_index][server] = status
+        return statuses
+
+    def _find_long_files(self, file_index: int, statuses: _Statuses) -> list[Finding]:
+        layout = self._layout
+        holders: dict[tuple[int, bytes], list[int]] = defaultdict(list)
+        for server, status in statuses.items():
+            if status.excess:
+                holders[status.excess.block, status.excess.data].append(server)
+        findings = []
+        for (block, data), servers in holders.items():
+            address = make_address(file_index, block)
+            content = identify_bytes(layout, address, data) if data else 0
+            kind = classify_content(content) if content < 0 else FindingKind.REPLICA_MISMATCH
+            sectors = describe_sectors(data, layout, address)
+            replicas = [
+                ReplicaEvidence(
+                    server=self._registry.get_name(server),
+                    state="wrong",
+                    found_stamps=sectors,
+                    error=f"the file has {excess.file_size:,} bytes",
+                )
+                for server in servers
+                if (excess := statuses[server].excess)
+            ]
+            problem = f"is longer than file_size = {layout.file_size:,}, where no write was issued"
+            finding = self._create_finding(kind, address, content, [], replicas, problem)
+            finding.found_bytes, finding.found_stamps = data, sectors
+            findings.append(finding)
+        return findings
+
+    async def _find_shared_files(self, file_index: int, statuses: _Statuses) -> list[Finding]:
+        """Return at most one finding, on the replica set's first block of the file."""
+        owners: dict[tuple[int, tuple[int, int]], list[int]] = defaultdict(list)
+        for server, status in statuses.items():
+            if status.identity:
+                owners[self._machines[server], status.identity].append(server)
+        replicas = [
+            ReplicaEvidence(
+                server=self._registry.get_name(server),
+                state="missing",
+                error=f"the file is inode {inode} of device {device}, which another server has too",
+            )
+            for (_, (device, inode)), servers in owners.items()
+            if len(servers) > 1
+            for server in servers
+        ]
+        if not replicas:
+            return []
+        address, positions = (
+            self._get_first_address(file_index),
+            self._services.generation.positions,
+        )
+        judges = self._environment.judges
+        history = await judges.get_history(np.array([address]), positions, positions)
+        problem = "is one file under several names, and not a copy on each server"
+        kind, stamps = FindingKind.MISSING_REPLICA, history.states.get_stamps(0)
+        return [self._create_finding(kind, address, MISSING, stamps, replicas, problem)]
+
+    def _create_finding(
+        self,
+        kind: FindingKind,
+        address: int,
+        content: int,
+        expected: list[int],
+        replicas: list[ReplicaEvidence],
+        problem: str,
+    ) -> Finding:
+        reporter = self._environment.reporter
+        finding = reporter.create_finding(kind, "audit", address, content, expected, self._servers)
+        names = ", ".join(replica.server for replica in replicas)
+        finding.summary = f"After the heal window, {finding.file} on {names} {problem}."
+        finding.replicas = replicas
+        return finding

@@ -1,0 +1,124 @@
+"""The sweep that reads every stored byte of the replicas."""
+
+import asyncio
+import math
+from contextlib import AbstractAsyncContextManager, nullcontext
+
+import numpy as np
+
+from stamphunt.audit.extent_map import ExtentMap
+from stamphunt.audit.protocol import ScanOptions
+from stamphunt.audit.scheduler.acknowledged import find_acknowledged_blocks
+from stamphunt.audit.scheduler.cursors import Cursors
+from stamphunt.audit.scheduler.environment import FloatArray
+from stamphunt.audit.scheduler.replica_files import check_replica_files
+from stamphunt.audit.scheduler.sweep import RETRY_SECONDS, Sweep, SweepServices
+from stamphunt.audit.scope import ADDRESS_LIMIT, Ranges, Scope
+from stamphunt.audit.worker.sources import SourceError, SourceGroup
+from stamphunt.model.arrays import BoolArray, Int64Array
+from stamphunt.model.placement import ExtentState
+from stamphunt.targets.placement_client import LocatedExtent
+
+_SERVER_QUEUE_DEPTH = 8
+
+
+class ReplicaSweep(Sweep):
+    def __init__(
+        self, services: SweepServices, cursors: Cursors, slot: int, sweeps_per_server: int
+    ) -> None:
+        super().__init__(services, cursors, slot)
+        self._queue_depth = max(2, _SERVER_QUEUE_DEPTH // sweeps_per_server)
+        self._scanner_errors: dict[int, str] = {}  # by server
+        # The members with data for which the adapter names no server.
+        self.lacks_servers = np.zeros(len(cursors.scope.units.members), np.bool_)
+
+    def reset_members(self, mask: BoolArray) -> bool:
+        self.lacks_servers[mask] = False
+        return super().reset_members(mask)
+
+    def _get_first_limit(self) -> int:
+        return self._written_limit
+
+    def _reserve_route(self) -> AbstractAsyncContextManager[None]:
+        return nullcontext()
+
+    def _classify_members(self, extent_map: ExtentMap) -> Int64Array:
+        return extent_map.count_copies()
+
+    def _compute_due_times(self, extent_map: ExtentMap) -> FloatArray:
+        start_seconds = self._services.generation.seconds
+        times = self._environment.compute_due_times(extent_map, start_seconds)
+        # An extent that was never written has nothing to heal, whichever server is down.
+        is_unallocated = extent_map.mark_members(
+            lambda _, item: not item.servers and item.state != ExtentState.LOST
+        )
+        times[is_unallocated] = self._environment.compute_window_end(None, start_seconds)
+        times[extent_map.mark_members(lambda _, item: bool(self._get_read_error(item)))] = math.inf
+        return times
+
+    def _get_read_error(self, location: LocatedExtent) -> str:
+        if location.state == ExtentState.UNKNOWN:
+            return "the store does not answer the placement query for their extents"
+        errors = (self._scanner_errors.get(server) for server in location.servers)
+        return next(filter(None, errors), "")
+
+    async def _advance_members(
+        self, extent_map: ExtentMap, mask: BoolArray, ranges: Ranges
+    ) -> None:
+        if not extent_map.locations[0].servers:
+            scope = Scope(self.cursors.scope.ranges, extent_map.units)
+            blocks = await find_acknowledged_blocks(self._environment.judges, scope)
+            self.lacks_servers[mask] = np.isin(extent_map.units.members, list(blocks))
+            self.cursors.advance_members(mask, ADDRESS_LIMIT)
+            return
+        options = ScanOptions(queue_depth=self._queue_depth, skip_holes=True, may_end_early=True)
+        end, outcome = await self._compare_batch(extent_map, ranges, options)
+        await check_replica_files(self._services, extent_map, ranges.clip(0, end))
+        self._apply_outcome(outcome)
+        self.cursors.advance_members(mask, end, outcome.result.read_counts)
+
+    async def _repeat_blocks(self, extent_map: ExtentMap, addresses: Int64Array) -> None:
+        has_no_copy = extent_map.count_copies()[extent_map.units.get_member_indexes(addresses)] == 0
+        self.reset_members(self.cursors.scope.units.mark_holding(addresses[has_no_copy]))
+        for part in extent_map.split_by_copy_count():
+            held = addresses[part.units.contains(addresses)]
+            options = ScanOptions(queue_depth=self._queue_depth)
+            outcome = await self._compare_ranges(part, Ranges.from_addresses(held), options)
+            self._apply_outcome(outcome, held)
+            if len(outcome.void_addresses) == len(held):
+                self.problem = "the store does not confirm the location that they were read at"
+
+    async def _handle_error(self, error: Exception) -> None:
+        """A scanner that fails holds up only the extents of its server."""
+        if isinstance(error, SourceError):
+            self._scanner_errors[error.source_index] = str(error)
+        await asyncio.sleep(RETRY_SECONDS)
+
+    async def _handle_blocked_members(self, extent_map: ExtentMap) -> None:
+        history, health = self._environment.locator.history, self._faults.health
+        members = extent_map.units.members.tolist()
+        involved = set(map(history.get_involved_servers, members, extent_map.locations))
+        self.problem = ", ".join(
+            f"{event.node} has not come back from {event.action}"
+            for event in health.get_open_events()
+            if any(event.affects_servers(servers or [event.index]) for servers in involved)
+        ) or next(filter(None, map(self._get_read_error, extent_map.locations)), "")
+        held = extent_map.group_by_server()
+        for server in list(self._scanner_errors):
+            if server in held:
+                await self._read_first_block(extent_map, int(held[server][0]), server)
+            else:
+                del self._scanner_errors[server]
+
+    async def _read_first_block(self, extent_map: ExtentMap, index: int, server: int) -> None:
+        """Test a scanner. While it is down, a batch would only keep the other disks busy."""
+        units = extent_map.units.select_members(np.array([index]))
+        location = LocatedExtent((server,), key=extent_map.locations[index].key)
+        plan = self._environment.plan_sources(ExtentMap(units, [location]))
+        try:
+            group = SourceGroup(self._environment.context, plan)
+            await group.read_blocks(units.intersect(self.cursors.scope.ranges, 1).starts)
+        except SourceError as error:
+            self._scanner_errors[server] = str(error)
+        else:
+            del self._scanner_errors[server]
