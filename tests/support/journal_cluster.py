@@ -16,6 +16,7 @@ from stamphunt.journal.protocol import get_node_name
 from stamphunt.journal.settings import Settings
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import CheckerSettings, Scenario
+from stamphunt.runtime.disk_faults import lose_power
 from tests.support.nodes import create_context, create_spec, start_metadata_store, wait_until
 
 REPOSITORY = Path(__file__).parents[2]
@@ -67,6 +68,8 @@ class JournalCluster:
         for process in processes:
             process.send_signal(signal.SIGKILL)
         assert all(process.wait() == -signal.SIGKILL for process in processes), "a node crashed"
+        for index, process in zip(indexes, processes, strict=True):
+            lose_power(self.get_directory(index), process.pid)
 
     def get_directory(self, index):
         return self.directory / get_node_name(index)
