@@ -1,8 +1,9 @@
 # The part of gluster/store.sh, moosefs/store.sh and cephfs/store.sh that is the same for all.
 #
-# A store's script defines start_store, get_server_pid, get_server_number, hook_restart and
-# change_byte, and then calls run_main. Each function hook_NAME becomes the hook NAME of
-# $WORK/hooks.toml, and each function command_NAME the command NAME. They get a server's number.
+# A store's script defines start_store, get_server_pid, get_server_number, hook_restart,
+# command_rebalance and change_byte, and then calls run_main.
+# Each function hook_NAME becomes the hook NAME of $WORK/hooks.toml, and each function
+# command_NAME the command NAME. They get a server's number.
 
 export WORK=/run/store
 ADDRESS=192.0.2.1
@@ -72,7 +73,8 @@ list_functions() {
 
 write_host_config() {
   local name number
-  printf '[hooks]\ntimeout = "4min"\n%s\n' "${EXTRA_HOOK_KEYS:-}"
+  echo "collect_logs = 'cp -r $WORK/log/. \"\$STAMPHUNT_OUTPUT_DIRECTORY\"'"
+  printf '\n[hooks]\ntimeout = "4min"\n'
   for name in $(list_functions hook_); do
     echo "$name = [\"$WORK/bin/store\", \"call_for_server\", \"hook_$name\"]"
   done
@@ -87,6 +89,13 @@ write_host_config() {
 
 call_for_server() {
   "$1" "$(get_server_number "$STAMPHUNT_SERVER")"
+}
+
+# Like a store's own balancer, this moves data without telling stamphunt.
+rebalance_forever() {
+  while sleep "$REBALANCE_INTERVAL"; do
+    store command_rebalance $((RANDOM % SERVER_COUNT)) || true
+  done
 }
 
 # run_in_namespaces STORE_DIRECTORY COMMAND...
@@ -108,6 +117,7 @@ run_in_namespaces() {
   (start_store) >"$WORK/log/start.log" 2>&1 </dev/null
   trap - EXIT
   write_host_config >"$WORK/hooks.toml"
+  [[ -z ${REBALANCE_INTERVAL:-} ]] || rebalance_forever >"$WORK/log/rebalance.log" 2>&1 &
   "$@" # not with exec: this shell has process ID 1, and reaps the daemons
 }
 

@@ -12,7 +12,11 @@ set -euo pipefail
 SERVER_COUNT=${SERVER_COUNT:-6}
 
 start_store() {
+  local number
   create_volume "$SERVER_COUNT"
+  for ((number = 0; number < SERVER_COUNT; number++)); do
+    cat "/proc/$(get_brick_pid "$number")/cmdline" >"$WORK/brick$number.command"
+  done
   # The client ID of geo-replication, to which the volume shows its shards.
   mkdir "$WORK/shards"
   glusterfs --volfile-server "$ADDRESS" --volfile-id v --client-pid=-1 --entry-timeout=0 \
@@ -28,11 +32,7 @@ run_gluster() { wait_until gluster --mode=script "$@"; }
 
 # `gluster volume start v force` would also start the bricks that other faults hold down.
 hook_restart() {
-  local name=${WORK//\//-}-disk$1-brick
-  is_server_running "$1" || glusterfsd --volfile-server "$ADDRESS" --volfile-id "v.$ADDRESS.${name#-}" \
-    --pid-file "/run/gluster/vols/v/$ADDRESS$name.pid" --process-name brick \
-    $(grep -ohm1 -e '-S [^ ]*\.socket.*listen-port=[0-9]*' "$WORK/log/bricks/${name#-}.log") \
-    >/dev/null 2>&1
+  is_server_running "$1" || xargs --null --arg-file "$WORK/brick$1.command" env >/dev/null 2>&1
   wait_until is_brick_connected "$1"
 }
 

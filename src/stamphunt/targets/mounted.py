@@ -110,6 +110,8 @@ class MountClientTarget(Target):
                 if os.path.lexists(directory := mount / self.context.spec.layout.directory):
                     with contextlib.suppress(FileNotFoundError):  # a cached name
                         shutil.rmtree(directory)
+            for mount in self.mounts:
+                self.check_mount(mount)  # a store that is not mounted may still have the files
 
         await run_in_thread(remove_directories)
 

@@ -204,7 +204,10 @@ class Target(ABC):
         return f"client {client_index}"
 
     async def remove_files(self) -> None:
-        """Remove the run's directory, after a failed preflight and for `stamphunt clean`."""
+        """Remove the run's directory, after a failed preflight and for `stamphunt clean`.
+
+        The latter has no other process and no metadata store. Raise OSError if files remain.
+        """
 
     async def probe_new_file(self, client_index: int) -> bool:
         """Return whether the client can create, write, read and remove a new file of the run.

@@ -34,7 +34,7 @@ async def start_harness(spec: RunSpec, directory: Path) -> AsyncIterator[Adapter
     adapter = load_adapter(spec.scenario.target.adapter)
     services = {service.name: service for service in adapter.services}
     credentials = Credentials(secrets.token_bytes())
-    metadata = SqliteStore(directory / f"{spec.layout.directory}.sqlite")
+    metadata = SqliteStore(directory / f"metadata-{spec.layout.run_id}.sqlite")
     client_targets: list[Target] = []
     server_targets: list[Target] = []
     with contextlib.ExitStack() as stack:

@@ -1,0 +1,43 @@
+"""The computed placement and the object reader, against a real Ceph cluster."""
+
+import json
+import subprocess
+
+import pytest
+
+from stamphunt.targets.cephfs.cluster import FileLayout, query_osd_map
+from stamphunt.targets.cephfs.objects import ObjectReader
+from stamphunt.targets.cephfs.target import locate_object
+from stamphunt.targets.protocol import ReplicaUnavailableError
+from stamphunt.targets.store_queries import run_program
+from tests.support.real_stores import STORE_DIRECTORY, call_store, enter_store
+
+
+def test_objects_are_located_and_read_as_ceph_has_them(request):
+    if not enter_store(request, "cephfs", SERVER_COUNT=3):
+        return
+    run_program("ceph", "osd", "pool", "create", "odd", "11")  # not a power of two
+    osd_map = query_osd_map()
+    for namespace, length in [("", 11), ("", 12), ("", 20), ("", 23), ("", 24), ("a_1.b", 20)]:
+        name = f"{length:0{length}}"
+        location = locate_object(osd_map, FileLayout(4 << 20, 1, "odd", namespace), name)
+        arguments = ["odd", name, *filter(None, [namespace]), "--format=json"]
+        expected = json.loads(run_program("ceph", "osd", "map", *arguments))
+        assert location.key.startswith(f"{expected['pgid']}_head/")
+        assert location.servers == tuple(f"osd.{number}" for number in expected["acting"])
+
+    reader = ObjectReader(STORE_DIRECTORY / "disk1")
+    assert reader.list_extents([location.key]) == []
+    for size in (0, 4096, 100_000, 10):  # faster than the kernel's attribute cache expires
+        command = ["rados", "--pool=odd", f"--namespace={namespace}", "put", name, "-"]
+        subprocess.run(command, input=b"x" * size, check=True)
+        assert reader.open_extent(location.key).get_size() == size
+
+    call_store("hook_kill", 1)
+    with pytest.raises(ReplicaUnavailableError):
+        reader.list_extents([location.key])
+    subprocess.run(["umount", STORE_DIRECTORY / "disk1/fuse"], check=True)
+    with pytest.raises(ReplicaUnavailableError):
+        reader.open_extent(location.key)
+    call_store("hook_restart", 1)
+    assert reader.list_extents([location.key]) == [location.key]

@@ -1,0 +1,65 @@
+"""Parsing of `mfsfileinfo`, and reading of chunk files."""
+
+import contextlib
+from pathlib import Path
+
+import pytest
+
+from stamphunt.model.placement import ExtentLocation, ExtentState
+from stamphunt.targets.moosefs.chunks import ChunkReader
+from stamphunt.targets.moosefs.master import parse_file_info
+from stamphunt.targets.protocol import ReplicaUnavailableError, allocate_buffer
+
+FILE_INFO = """\
+/m (1)/f1:
+\tchunk 0: empty
+\tchunk 1: 000000000000001A_0000000B / (id:26 ver:11)
+\t\tcopy 1: 10.0.0.1:9422 (status:VALID)
+\t\tcopy 2: 10.0.0.2:9422 (status:MARKED FOR REMOVAL)
+\t\tcopy 3: 10.0.0.3:9422 (status:WRONG VERSION , MARKED FOR REMOVAL)
+\t\tcopy 4: 10.0.0.4:9422 (status:INVALID)
+\tchunk 2: 000000000000001B_00000001 / (id:27 ver:1)
+\t\tno valid copies !!!
+/m (1)/f10:
+\tchunk 0: empty
+/m (1)/f10 [1]: master query: receive error
+/m (1)/f11: realpath error on (/m (1)/f11): ENOENT (No such file or directory)
+/m (1)/f12:
+\tno chunks - empty file
+"""
+
+
+def test_failed_query_is_not_taken_for_a_hole():
+    paths = [Path(f"/m (1)/f{index}") for index in (1, 10, 11, 12, 13)]
+    servers = "10.0.0.1:9422", "10.0.0.2:9422"
+    assert parse_file_info(FILE_INFO, paths) == {
+        paths[0]: {
+            1: ExtentLocation(servers, ExtentState.PLACED, "000000000000001A_0000000B", 11),
+            2: ExtentLocation((), ExtentState.LOST, "000000000000001B_00000001", 1),
+        },
+        paths[3]: {},
+    }
+
+
+def test_reader_follows_a_chunk_to_its_new_version_and_disk(tmp_path):
+    disks = [tmp_path / "first", tmp_path / "second"]
+    reader, key = ChunkReader(disks), "0000000000000007_00000001"
+
+    def read_chunk():
+        with contextlib.closing(reader.open_extent(key)) as file:
+            buffer = allocate_buffer(4096)
+            assert (file.get_size(), file.find_data(0)) == (3, (0, 3))
+            return buffer[: file.read_into(0, buffer)].tobytes()
+
+    with pytest.raises(ReplicaUnavailableError):
+        reader.list_extents([key])
+    for subdirectory in (disk / f"{number:02X}" for disk in disks for number in range(256)):
+        subdirectory.mkdir(parents=True)
+    with pytest.raises(FileNotFoundError):
+        read_chunk()
+    (old_path := disks[0] / f"00/chunk_{key}.mfs").write_bytes(b"h" * 8192 + b"old")
+    assert read_chunk() == b"old"
+    old_path.unlink()
+    assert reader.list_extents([key]) == []
+    (disks[1] / "FE/chunk_0000000000000007_00000002.mfs").write_bytes(b"h" * 8192 + b"new")
+    assert (reader.list_extents([key]), read_chunk()) == ([key], b"new")
