@@ -14,6 +14,7 @@ import uvloop
 from msgspec import json
 
 from stamphunt.audit.expected.service import serve_expected_trees
+from stamphunt.audit.worker.service import AuditWorker
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge import warmup
 from stamphunt.judge.client import HistoryClient
@@ -204,6 +205,7 @@ async def run_judge(directory, name):
     context = create_context(load_cluster_file(directory)[0], name, directory)
     service = JudgeService(context)
     serve_expected_trees(context, service)
+    AuditWorker(context)
     context.network.listen(name)
     await service.run()
 
