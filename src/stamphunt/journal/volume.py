@@ -2,13 +2,12 @@
 
 import asyncio
 import os
-import shutil
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
 
-from stamphunt.runtime.disk import Disk, File, sync_directory
+from stamphunt.runtime.disk import Disk, File
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -54,22 +53,22 @@ class Volume:
     def open_file(self, name: str, create: bool = False) -> File:
         path = self._directory / name
         if create:
-            path.parent.mkdir(parents=True, exist_ok=True)
+            self._disk.create_directory(path.parent)
         return self._disk.open_file(path, create)
 
     def rename_file(self, name: str, new_name: str) -> None:
-        os.replace(self._directory / name, self._directory / new_name)
+        self._disk.rename_file(self._directory / name, self._directory / new_name)
 
     def sync_name(self, name: str) -> None:
         """Make the directory entries that lead to `name` durable."""
         for parent in (self._directory / name).relative_to(self._disk.directory).parents:
-            sync_directory(self._disk.directory / parent)
+            self._disk.sync_directory(self._disk.directory / parent)
 
     def remove_file(self, name: str) -> None:
-        (self._directory / name).unlink(missing_ok=True)
+        self._disk.remove_file(self._directory / name)
 
     def remove_directory(self, name: str) -> None:
-        shutil.rmtree(self._directory / name, ignore_errors=True)
+        self._disk.remove_directory(self._directory / name)
 
     def list_directory(self, name: str) -> list[str]:
         try:
