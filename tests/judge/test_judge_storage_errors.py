@@ -16,7 +16,6 @@ from stamphunt.judge import sorted_runs
 from stamphunt.judge.block_index import outcomes, sorted_index
 from stamphunt.judge.content_store import ContentStore, DamagedFileError
 from stamphunt.judge.events import EventLog
-from stamphunt.judge.failure_guard import FailureGuard
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.operation_index.index import OperationIndex
 from stamphunt.judge.operation_index.keys import PAGE_RECORDS
@@ -161,8 +160,8 @@ def test_error_at_any_io_step_changes_no_answer(tmp_path, monkeypatch, seed, con
     assert list(find_wrong_steps(tmp_path, consistency, seed, monkeypatch)) == []
 
 
-def test_errors_change_answers_without_the_guard(tmp_path, monkeypatch):
-    monkeypatch.setattr(FailureGuard, "record_failure", lambda self, error: None)
+def test_errors_change_answers_if_one_method_is_unguarded(tmp_path, monkeypatch):
+    monkeypatch.setattr(Judge, "scan_addresses", Judge.scan_addresses.__wrapped__)
     assert next(find_wrong_steps(tmp_path, "regular", 0, monkeypatch), None) is not None
 
 

@@ -19,7 +19,7 @@ from stamphunt.judge.jit import (
 )
 from stamphunt.judge.results import UNFENCED_UNKNOWN, WRITE_OPEN
 from stamphunt.judge.rule import heap as h
-from stamphunt.judge.rule import versions
+from stamphunt.judge.rule import reads, versions, writes
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.content import PREFILL_STAMP, PREFILL_WRITER, ZEROS
 
@@ -78,7 +78,7 @@ def _fill_slot(slots: Words, slot: int, address: int) -> None:
 
 @subroutine
 def mark_dirty(slots: Words, dirty: Words, slot: int) -> None:
-    """There is no branch, so `dirty` needs room for one address more than the cache has."""
+    """There is no branch, so `dirty` must hold one address more than the cache has."""
     flags = slots[slot + SLOT_FLAGS]
     slots[slot + SLOT_FLAGS] = flags | DIRTY
     dirty[slots[DIRTY_COUNT]] = slots[slot + SLOT_KEY] - 1
@@ -116,14 +116,14 @@ def activate_block(heap: Words, slots: Words, slot: int) -> int:
     versions.set_ordered(heap, block, version, h.BEFORE_ALL)
     if flags & PREFILL_OPEN:
         writer = h.get_writer(heap, PREFILL_WRITER)
-        versions.begin_write(heap, block, PREFILL_STAMP, heap[h.NOW], writer + h.OPEN_LIST)
+        writes.begin_write(heap, block, PREFILL_STAMP, heap[h.NOW], writer + h.OPEN_LIST)
     node = flags >> EXCLUSIVE_SHIFT
     if node:
         key, begin = heap[node + h.KEY], heap[node + h.BEGIN]
         if key < 0:
-            versions.begin_read(heap, block, ~key, begin, node + h.WRITER_LINK)
+            reads.begin_read(heap, block, ~key, begin, node + h.WRITER_LINK)
         else:
-            versions.begin_write(heap, block, key, begin, node + h.WRITER_LINK)
+            writes.begin_write(heap, block, key, begin, node + h.WRITER_LINK)
             heap[block + h.IS_DIRTY] = 1
         free_exclusive(heap, node)
     return block

@@ -6,8 +6,9 @@ import numpy as np
 
 from stamphunt.judge.results import ContentChange, Violation
 from stamphunt.judge.rule import heap as h
+from stamphunt.judge.rule.reads import apply_changed_read
 from stamphunt.judge.rule.state import JudgeState
-from stamphunt.judge.rule.versions import apply_changed_read, can_land, has_tombstone
+from stamphunt.judge.rule.versions import can_land, has_tombstone
 from stamphunt.model.content import (
     PREFILL_STAMP,
     SECTOR_SIZE,

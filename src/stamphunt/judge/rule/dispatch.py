@@ -5,7 +5,7 @@
 
 from stamphunt.judge.jit import Words, concurrent_kernel, get_words, subroutine
 from stamphunt.judge.rule import batch as b
-from stamphunt.judge.rule import cache, exclusive, prefetch, versions
+from stamphunt.judge.rule import cache, exclusive, prefetch, reads, versions, writes
 from stamphunt.judge.rule import heap as h
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.content import PREFILL_STAMP, SEQUENCE_BITS, SEQUENCE_MASK
@@ -74,13 +74,13 @@ def _close_writer(heap: Words, slots: Words, dirty: Words, writer: int) -> None:
             cache.activate_block(heap, slots, cache.find_slot(slots, heap[node + h.ADDRESS]))
             continue
         if heap[node + h.KEY] < 0:
-            versions.end_read(heap, node, h.READS_ABANDONED)
+            reads.end_read(heap, node, h.READS_ABANDONED)
         else:
             versions.mark_changed(heap, block)
             if is_open:
-                versions.time_out_write(heap, block, node)
+                writes.time_out_write(heap, block, node)
             else:
-                versions.fence_write(heap, block, node)
+                writes.fence_write(heap, block, node)
         cache.store_block(heap, slots, dirty, block, True)
 
 
@@ -93,25 +93,25 @@ def _apply_write(
     version = h.find_node(heap, stamp, heap[block + h.ADDRESS])
     if not version:
         if kind == _INTENT:
-            versions.begin_write(heap, block, stamp, heap[h.NOW], writer + h.OPEN_LIST)
+            writes.begin_write(heap, block, stamp, heap[h.NOW], writer + h.OPEN_LIST)
         elif kind <= _REFUSED and not is_handled:
             return MISSING_VERSION
     elif kind == _UNKNOWN:
-        versions.time_out_write(heap, block, version)
+        writes.time_out_write(heap, block, version)
         if b.get_flags(records, record) & FLAG_CALL_RETURNED:
-            versions.end_call(heap, block, version)
+            writes.end_call(heap, block, version)
     elif kind == _FENCED:
-        versions.fence_write(heap, block, version)
+        writes.fence_write(heap, block, version)
     elif kind != _INTENT and heap[version + h.FLAGS] & h.OUTCOME_MASK <= h.UNKNOWN:
         if kind == _ACKNOWLEDGED:
-            if versions.is_never_applied(heap, version) and not is_handled:
+            if writes.is_never_applied(heap, version) and not is_handled:
                 return ILLEGAL_OUTCOME
-            versions.acknowledge_write(heap, block, version)
+            writes.acknowledge_write(heap, block, version)
         else:
             if heap[version + h.FLAGS] & h.OBSERVED and not is_handled:
                 return ILLEGAL_OUTCOME
             outcome = h.NOT_ISSUED if b.is_not_issued(records, record) else h.REFUSED
-            versions.refuse_write(heap, block, version, outcome)
+            writes.refuse_write(heap, block, version, outcome)
     return FINISHED
 
 
@@ -123,7 +123,7 @@ def _apply_read(
     read = h.find_node(heap, ~operation, address)
     if kind == _READ_BEGIN:
         if not read:
-            versions.begin_read(heap, block, operation, heap[h.NOW], writer + h.OPEN_LIST)
+            reads.begin_read(heap, block, operation, heap[h.NOW], writer + h.OPEN_LIST)
         return FINISHED
     counter = h.READS_JUDGED
     if kind == _READ_FAILED:
@@ -137,13 +137,13 @@ def _apply_read(
             version = h.find_node(heap, content, address)
             begin, floor = heap[read + h.BEGIN], heap[read + h.READ_FLOOR]
             if version and versions.is_legal(heap, version, begin, floor):
-                if versions.find_displaced_version(heap, block, version, read):
+                if reads.find_displaced_version(heap, block, version, read):
                     return CHANGED_READ
-                versions.observe_version(heap, block, version, read)
+                reads.observe_version(heap, block, version, read)
             elif not heap[h.IS_HISTORY_LOST]:
                 return ILLEGAL_READ
     if read:
-        versions.end_read(heap, read, counter)
+        reads.end_read(heap, read, counter)
     return FINISHED
 
 
