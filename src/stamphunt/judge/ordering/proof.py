@@ -5,19 +5,20 @@ from collections.abc import Sequence
 from typing import get_args
 
 from stamphunt.model.content import make_stamp
-from stamphunt.model.findings import Operation
+from stamphunt.model.findings import Operation, Stamp
 from stamphunt.model.timing import OrderProof, ProofBasis
 
 
 def compute_order_proof(operations: Sequence[Operation], chain: Sequence[int]) -> OrderProof | None:
-    """`chain` has the IDs of operations of which each ended before the next one began.
+    """`chain` has the IDs of operations of which each took effect before the next one.
 
     IDs that are not in `operations`, such as that of the zeros, are skipped. Return None if no pair
-    remains, or if a pair is ordered only indirectly, such as by a read or by a write fence.
+    remains, or if `operations` lack what orders a pair.
     """
     by_id = {make_stamp(item.writer, item.sequence): item for item in operations}
     listed = [by_id[operation_id] for operation_id in chain if operation_id in by_id]
-    proofs = [proof for pair in itertools.pairwise(listed) if (proof := _prove_order(*pair))]
+    pairs = itertools.pairwise(listed)
+    proofs = [proof for pair in pairs if (proof := _find_proof(operations, *pair))]
     if not proofs or len(proofs) < len(listed) - 1:
         return None
     return OrderProof(
@@ -26,16 +27,33 @@ def compute_order_proof(operations: Sequence[Operation], chain: Sequence[int]) -
     )
 
 
+def _find_proof(
+    operations: Sequence[Operation], first: Operation, second: Operation
+) -> OrderProof | None:
+    """A read that returned a write can stand for it, if the calls themselves overlap."""
+
+    def list_witnesses(operation: Operation) -> list[Operation]:
+        stamp = Stamp(operation.writer, operation.sequence)
+        return [operation, *(item for item in operations if item.returned == stamp)]
+
+    pairs = itertools.product(list_witnesses(first), list_witnesses(second))
+    return next(filter(None, itertools.starmap(_prove_order, pairs)), None)
+
+
 def _prove_order(first: Operation, second: Operation) -> OrderProof | None:
     earlier, later = first.timing, second.timing
-    if not (earlier and later) or first.outcome not in ("acknowledged", "returned"):
+    if later is None:
         return None
-    same_clock_end = earlier.completed_at if earlier.clock_id == later.clock_id else None
-    candidates: list[tuple[ProofBasis, int | None, int]] = [
-        ("same_clock", same_clock_end, later.issued_at),
-        ("causal_bounds", earlier.causal_end, later.causal_begin),
-        ("estimated_bounds", first.end, second.begin),
-    ]
+    candidates: list[tuple[ProofBasis, int | None, int]]
+    if earlier and first.outcome in ("acknowledged", "returned"):
+        same_clock_end = earlier.completed_at if earlier.clock_id == later.clock_id else None
+        candidates = [
+            ("same_clock", same_clock_end, later.issued_at),
+            ("causal_bounds", earlier.causal_end, later.causal_begin),
+            ("estimated_bounds", first.end, second.begin),
+        ]
+    else:
+        candidates = [("estimated_bounds", first.fence, second.begin)]
     for basis, end, begin in candidates:
         if end is not None and end < begin:
             return OrderProof((begin - end) / 1e9, basis)
