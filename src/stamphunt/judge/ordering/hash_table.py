@@ -3,6 +3,7 @@
 import numpy as np
 
 from stamphunt.judge.jit import hash_word, kernel, subroutine
+from stamphunt.judge.ordering.rows import prefetch_row
 from stamphunt.model.arrays import RecordArray
 
 _MIN_ROWS = 512
@@ -12,9 +13,14 @@ _MIN_ROWS = 512
 def find_row(table: RecordArray, key: int) -> int:
     """Return the index of `key`, or of the empty row that it would take."""
     index = hash_word(key) & len(table) - 1
-    while table[index]["key"] not in (key, 0):
+    while table[index]["key"] and table[index]["key"] != key:
         index = index + 1 & len(table) - 1
     return index
+
+
+@subroutine
+def prefetch_key(table: RecordArray, key: int) -> None:
+    prefetch_row(table, hash_word(key) & len(table) - 1)
 
 
 @subroutine

@@ -72,6 +72,9 @@ def _apply_batch(
     host = header["host"]
     is_resent = header["encoded_at"] <= state.hosts[host]["encoded_at"]
     has_result, payload_start = False, start + header["length"]
+    for record in log.records[start : start + min(header["length"], batch_format.LOOKBACK_RECORDS)]:
+        if record["kind"] <= RecordKind.READ_LATE.value:
+            hash_table.prefetch_key(state.operations, record["operation"])
     for entry in decoded[: entries.decode_batch(log, start, log_position, decoded)]:
         kind = entry["kind"]
         has_result, payload_start = False, entry["log_position"] - log_position + 1

@@ -4,7 +4,16 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from stamphunt.judge.jit import get_words_at, prefetch_word, subroutine
 from stamphunt.model.arrays import RecordArray
+
+
+@subroutine
+def prefetch_row(rows: RecordArray, index: int) -> None:
+    """Start loading the two cache lines from `rows[index]` on."""
+    words = get_words_at(np.int64(rows.ctypes.data) + index * rows.itemsize)
+    prefetch_word(words, 0)
+    prefetch_word(words, 8)
 
 
 def concatenate_rows(parts: Sequence[RecordArray]) -> RecordArray:

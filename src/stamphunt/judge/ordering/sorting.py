@@ -11,6 +11,7 @@ import numpy as np
 
 from stamphunt.judge.jit import concurrent_kernel, hash_word, subroutine
 from stamphunt.judge.ordering import encoder_kernels, hash_table, stage_state
+from stamphunt.judge.ordering.rows import prefetch_row
 from stamphunt.model.arrays import BoolArray, Int64Array, RecordArray
 from stamphunt.model.content import SEQUENCE_BITS
 from stamphunt.model.records import RECORD_DTYPE, RecordKind
@@ -18,6 +19,7 @@ from stamphunt.model.records import RECORD_DTYPE, RecordKind
 _GROUP_SHIFT = 3  # deferred events are found by groups of 8 blocks
 _LINK_DTYPE = np.dtype([("event", "<i8"), ("group", "<i8"), ("next", "<i8")], align=True)
 _BUCKET_COUNT = 1 << 12
+_PREFETCH_DISTANCE = 24
 _NONE = -1
 
 
@@ -64,6 +66,11 @@ def _sort_indexes(indexes: Int64Array, keys: Int64Array) -> Int64Array:
 
 
 @subroutine
+def _prefetch_event(events: RecordArray, order: Int64Array, rank: int) -> None:
+    prefetch_row(events, order[min(rank + _PREFETCH_DISTANCE, len(order) - 1)])
+
+
+@subroutine
 def _is_deferred(event: np.void) -> bool:
     return bool(event["clock_id"] != 0 and event["sort_key"] & 1 == 0)
 
@@ -96,6 +103,7 @@ def _defer_begins(events: RecordArray, order: Int64Array) -> Int64Array:
     is_waiting, result = np.zeros(len(events), np.bool_), np.empty_like(order)
     count = link_count = flushed_count = 0
     for rank, index in enumerate(order):
+        _prefetch_event(events, order, rank)
         event = events[index]
         if _is_deferred(event):
             is_waiting[index] = True
@@ -144,7 +152,8 @@ def _emit_events(
     output: OrderedRecords,
 ) -> int:
     count = 0
-    for index in order:
+    for rank, index in enumerate(order):
+        _prefetch_event(events, order, rank)
         event, is_released[index] = events[index], True
         if event["kind"] == RecordKind.WRITE_STARTED.value:  # it only ends its begin's deferral
             continue

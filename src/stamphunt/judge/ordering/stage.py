@@ -104,6 +104,7 @@ class OrderingStage:
 
     def order_records(self, records: RecordArray) -> OrderedRecords:
         """Read the records at `log_position`, and return those that the watermark has passed."""
+        watermark = self._get_total("watermark")
         self.log_position += len(records)
         records = np.require(records, RECORD_DTYPE, ["C", "A"])
         if self._is_after_gap:
@@ -118,6 +119,8 @@ class OrderingStage:
                 break
             self._resize_arrays(required_count)
         self._held_records = records.copy()
+        if self._get_total("watermark") == watermark:
+            return OrderedRecords(records[:0], *np.zeros((2, 0), np.int64))
         return self._release_events()
 
     def skip_gap(self, resume_position: int) -> None:
