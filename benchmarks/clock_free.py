@@ -88,6 +88,8 @@ def fill_read_results(random, calls, window):
 
 def judge_intervals(calls, begins, ends, probes):
     """The steps of a probe are ordered like the calls of one clock, which gives the edges."""
+    writes, reads = np.split(np.flatnonzero(probes), 2)
+    ends[reads] = np.maximum(ends[reads], ends[writes] + 1)  # an edge also orders the outcomes
     events = np.zeros((2, len(calls)), EVENT_DTYPE)
     for name in ("address", "count", "operation", "kind"):
         events[name] = calls[name]

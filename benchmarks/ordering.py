@@ -64,7 +64,7 @@ async def measure_case(write_count, host_count, writes_per_second, round_trip):
         "encoder_operations_per_second": round(len(calls) / encoder_seconds),
         "stage_operations_per_second": round(len(calls) / stage_seconds),
         "stage_and_judge_operations_per_second": round(len(calls) / total_seconds),
-        "log_bytes_per_write": round(log.nbytes / write_count),
+        "log_bytes_per_write": round(sum(chunk.nbytes for chunk in chunks) / write_count),
     }
 
 

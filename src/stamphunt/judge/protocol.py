@@ -6,7 +6,7 @@ from stamphunt.judge.results import BlockStates, Event, JudgeCounts
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.explanation import BlockExplanation
 from stamphunt.model.findings import Operation
-from stamphunt.model.run import FORMAT_VERSION
+from stamphunt.model.run import HISTORY_FORMAT_VERSION
 from stamphunt.transport.method import Method, RemoteError
 
 
@@ -74,7 +74,7 @@ class RangeFile(Struct, frozen=True, array_like=True):
 class Checkpoint(Struct, kw_only=True):
     """Everything that a judge derives from the records of one shard before `position`."""
 
-    format_version: int = FORMAT_VERSION
+    format_version: int = HISTORY_FORMAT_VERSION
     run_id: int
     shard: int
     position: int  # in the log

@@ -15,8 +15,6 @@ from stamphunt.model.findings import Operation
 from stamphunt.model.layout import Layout, split_address
 from stamphunt.model.records import RecordKind
 
-__all__ = ["MAX_STAMPS", "OperationFinder", "decode_stamp"]
-
 MAX_STAMPS = 64
 _EVIDENCE_PAGES_BEFORE = 8
 _EVIDENCE_PAGES_AFTER = 2
