@@ -110,7 +110,7 @@ def compare_orders(seconds, window):
     calls, probes = generate_calls(random, seconds)
     fill_read_results(random, calls, window)
     issued, completed = calls["issued_at"], calls["completed_at"]
-    chunks, _ = encode_log(calls, HOST_COUNT, ROUND_TRIP)
+    chunks, _ = encode_log(calls, ROUND_TRIP)
 
     def judge_by_positions(blind_interval, edges):
         delays = [draw_latencies(random, blind_interval / 2, len(calls)) for _ in range(2)]
@@ -124,7 +124,7 @@ def compare_orders(seconds, window):
         "edges_intents_ahead": lambda: judge_intervals(
             calls, issued - 2000 * MILLISECOND, completed + 125 * MILLISECOND, probes
         ),
-        "measured_times": lambda: asyncio.run(judge_log(chunks, HOST_COUNT))[0],
+        "measured_times": lambda: asyncio.run(judge_log(chunks))[0],
     }
     probe_calls, expected = set(calls["operation"][probes > 0].tolist()), None
     for name, judge_calls in orders.items():

@@ -49,14 +49,14 @@ def generate_calls(write_count, host_count, writes_per_second):
 
 async def measure_case(write_count, host_count, writes_per_second, round_trip):
     calls = generate_calls(write_count, host_count, writes_per_second)
-    chunks, encoder_seconds = encode_log(calls, host_count, round_trip)
-    stage, started_at = OrderingStage(host_count), time.process_time()
+    chunks, encoder_seconds = encode_log(calls, round_trip)
+    stage, started_at = OrderingStage(LAYOUT), time.process_time()
     for chunk in chunks:
         stage.order_records(chunk)
     stage_seconds = time.process_time() - started_at
 
     started_at = time.process_time()
-    violations, counts = await judge_log(chunks, host_count)
+    violations, counts = await judge_log(chunks)
     total_seconds = time.process_time() - started_at
     assert [item.reader for item in violations] == [calls["operation"][-1]]
     assert counts.reads_judged == counts.writes_acknowledged == write_count

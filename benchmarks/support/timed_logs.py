@@ -28,7 +28,7 @@ def create_operations(hosts):
     return make_stamp(_FIRST_WRITER + hosts, 1 + np.arange(len(hosts)))
 
 
-def encode_log(calls, host_count, round_trip):
+def encode_log(calls, round_trip):
     """Return the log in chunks, and the CPU seconds of all encoders. Times are in nanoseconds."""
     hosts = (calls["operation"] >> SEQUENCE_BITS) - _FIRST_WRITER
     calls = calls.take(np.lexsort((calls["completed_at"], hosts)))
@@ -51,14 +51,13 @@ def encode_log(calls, host_count, round_trip):
             appends[index] += timeline.encode_records(records, 0).values()
             appends[index].append(timeline.encode_watermark(now, index == len(times) - 1))
             seconds += time.process_time() - started_at
-    assert host == host_count - 1
     log = concatenate_rows([item for items in appends for item in items])
     return np.split(log, range(_CHUNK_RECORDS, len(log), _CHUNK_RECORDS)), seconds
 
 
-async def judge_log(chunks, host_count):
+async def judge_log(chunks):
     """Return the violations and the judge's counts."""
-    judge = OrderedJudge(Judge(LAYOUT, "linearizable", None), OrderingStage(host_count), None, 1.0)
+    judge = OrderedJudge(Judge(LAYOUT, "linearizable", None), OrderingStage(LAYOUT), None, 1.0)
     violations = []
     for chunk in chunks:
         async for events in judge.apply_records(chunk):

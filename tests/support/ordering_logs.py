@@ -32,7 +32,7 @@ LAYOUT = Layout(
     file_count=1,
     file_blocks=1 << 20,
     prefill_blocks=0,
-    region_blocks=1 << 20,
+    region_blocks=512,
     shard_count=1,
 )
 UNNUMBERED_KINDS = (
@@ -44,14 +44,14 @@ UNNUMBERED_KINDS = (
 
 
 class LogJudge:
-    def __init__(self, log, directory, host_count, consistency="linearizable"):
+    def __init__(self, log, directory, consistency="linearizable"):
         self.log = log
         self.violations = []
         self._directory = directory
         directory.mkdir(exist_ok=True)
         self._index = OperationIndex(LAYOUT, ContentStore(directory))
         self._index.add_records(0, log)
-        self._open_judge(Judge(LAYOUT, consistency, directory / "judge"), OrderingStage(host_count))
+        self._open_judge(Judge(LAYOUT, consistency, directory / "judge"), OrderingStage(LAYOUT))
 
     def create_reader(self, end_position):
         async def read_records(position, max_records):
@@ -70,7 +70,7 @@ class LogJudge:
         paths = judge.write_checkpoint()
         self._open_judge(
             Judge.restore(LAYOUT, judge.consistency, self._directory / "judge", paths),
-            OrderingStage.decode_checkpoint(data),
+            OrderingStage.decode_checkpoint(LAYOUT, data),
         )
 
     def get_legal_stamps(self, address):

@@ -28,7 +28,6 @@ from stamphunt.model.content import SEQUENCE_BITS, WRITER_LIMIT
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.layout import Layout
 from stamphunt.model.records import RECORD_DTYPE, RecordKind
-from stamphunt.model.run import RunSpec
 
 _BLOCKS_PER_BATCH = 1 << 13
 
@@ -37,7 +36,7 @@ def export_history(run_directory: Path, stream: BinaryIO) -> None:
     """A shard ends at its first lost record, and ConfigurationError is raised after the last."""
     spec, shards = open_saved_run(run_directory)
     problems: list[str] = []
-    texts = (text for saved in shards for text in _format_shard(spec, saved, problems))
+    texts = (text for saved in shards for text in _format_shard(spec.layout, saved, problems))
     # Another thread advances `texts`, while this one writes.
     for text in map_in_thread(lambda _: next(texts, None), itertools.count()):
         if text is None:
@@ -47,11 +46,9 @@ def export_history(run_directory: Path, stream: BinaryIO) -> None:
         raise ConfigurationError(f"the export is incomplete: {'; '.join(problems)}")
 
 
-def _format_shard(spec: RunSpec, saved: SavedShard, problems: list[str]) -> Iterator[memoryview]:
+def _format_shard(layout: Layout, saved: SavedShard, problems: list[str]) -> Iterator[memoryview]:
     try:
-        exporter = ShardExporter(
-            spec.layout, _read_invalid_reads(saved), spec.scenario.workload.host_count
-        )
+        exporter = ShardExporter(layout, _read_invalid_reads(saved))
     except DamagedFileError as error:
         problems.append(str(error))
         return
@@ -97,8 +94,8 @@ class _ExtentSet:
 
 
 class ShardExporter:
-    def __init__(self, layout: Layout, invalid_reads: PairSet, host_count: int = 1) -> None:
-        self._stage = OrderingStage(host_count)
+    def __init__(self, layout: Layout, invalid_reads: PairSet) -> None:
+        self._stage = OrderingStage(layout)
         self._invalid_reads = invalid_reads
         self._texts = kernels.create_texts(layout)
         self._numbers = np.zeros(WRITER_LIMIT, np.int64)

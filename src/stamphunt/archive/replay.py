@@ -43,7 +43,7 @@ def replay_shards(
         get_reader = cache(lambda: open_log_reader(spec.layout, saved))
         judge = OrderedJudge(
             Judge(spec.layout, consistency, shard_directory / "judge"),
-            OrderingStage(spec.scenario.workload.host_count),
+            OrderingStage(spec.layout),
             lambda end_position: dataclasses.replace(get_reader(), end_position=end_position),
             _SLICE_SECONDS,
         )

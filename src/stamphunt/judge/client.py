@@ -165,11 +165,6 @@ class HistoryClient:
         request = address, self._positions[shard], list(stamps), near_position
         return await self.call(shard, protocol.GET_OPERATIONS, request)
 
-    async def get_record_flags(self, address: int, position: int) -> int:
-        """Return `flags` of the committed record at `position`. Raises HistoryLostError."""
-        chunk = await self._journal.read(self._layout.get_shard(address), position, 1)
-        return int(chunk.records["flags"][0]) if len(chunk.records) else 0
-
     async def explain_block(self, address: int) -> BlockExplanation:
         shard = self._layout.get_shard(address)
         return await self.call(shard, protocol.EXPLAIN_BLOCK, (address, self._positions[shard]))

@@ -55,8 +55,8 @@ def restore_judge(
 
 def restore_stage(spec: RunSpec, checkpoint: Checkpoint, store: ContentStore) -> OrderingStage:
     if checkpoint.ordering_file is None:
-        return OrderingStage(spec.scenario.workload.host_count, checkpoint.position)
-    return OrderingStage.decode_checkpoint(store.read_bytes(checkpoint.ordering_file))
+        return OrderingStage(spec.layout, checkpoint.position)
+    return OrderingStage.decode_checkpoint(spec.layout, store.read_bytes(checkpoint.ordering_file))
 
 
 class ShardState:
@@ -95,7 +95,7 @@ class ShardState:
             self.lag_histogram = np.array(checkpoint.lag_histogram, np.int64)
         else:
             self.judge = GuardedJudge(spec.layout, spec.contract.consistency, directory)
-            stage = OrderingStage(spec.scenario.workload.host_count)
+            stage = OrderingStage(spec.layout)
             self.lag_histogram = create_histogram()
         self.judge.set_merge_executor(self._merge_thread)
         self.ordered = OrderedJudge(self.judge, stage, self.create_reader, _SLICE_SECONDS)

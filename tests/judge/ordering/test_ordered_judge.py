@@ -12,7 +12,7 @@ from tests.support.ordering_logs import LAYOUT, LogJudge, ScriptedLog
 
 
 async def judge_log(log, seconds, directory, consistency="linearizable"):
-    judge = LogJudge(log.finish_log(seconds), directory, len(log.hosts), consistency)
+    judge = LogJudge(log.finish_log(seconds), directory, consistency)
     await judge.apply_records()
     return judge
 
@@ -75,6 +75,19 @@ async def test_back_to_back_writes_are_ordered_unless_another_host_overlaps(tmp_
     assert judge.get_legal_stamps(7) == [first, third, overlapping]
 
 
+async def test_a_request_may_cover_several_regions_of_one_shard(tmp_path):
+    log = ScriptedLog()
+    host = log.hosts[0]
+    stamp = host.create_operation()
+    for kind in (RecordKind.WRITE_INTENT, RecordKind.WRITE_STARTED):
+        for address in (510, 512):
+            host.add_record(kind, address, stamp, 0.1, count=2)
+    for address in range(510, 514):
+        host.add_write(address, 0.1, 0.11, stamp)
+    judge = await judge_log(log, 0.25, tmp_path)
+    assert [judge.get_legal_stamps(address) for address in range(510, 514)] == [[stamp]] * 4
+
+
 async def test_a_running_call_does_not_stop_the_judge(tmp_path):
     log = ScriptedLog()
     writer, reader = log.hosts
@@ -83,7 +96,7 @@ async def test_a_running_call_does_not_stop_the_judge(tmp_path):
     reader.add_read(2, writer.plan_write(2), 0.2, 0.21)  # planned, and not issued
     log.ship_records(0.25, 0.5)
     record_count = sum(map(len, log.appends))
-    judge = LogJudge(log.finish_log(0.75), tmp_path, 2)
+    judge = LogJudge(log.finish_log(0.75), tmp_path)
     [violation] = await judge.apply_records(record_count)
     assert (violation.kind, violation.address) == (FindingKind.FOREIGN_BLOCK, 2)
     assert judge.ordered.get_unsettled_writers().tolist() == [writer.writer]
@@ -136,7 +149,7 @@ async def test_the_outcomes_of_a_dropped_host_are_judged_at_their_true_times(tmp
     other.ship_records(11.25)
     record_count = sum(map(len, log.appends))
 
-    judge = LogJudge(log.finish_log(12), tmp_path, 2)
+    judge = LogJudge(log.finish_log(12), tmp_path)
     assert await judge.apply_records(record_count) == []
     assert judge.ordered.stage.get_status().without_outcome_by_host == {0: 3}
     assert [len(judge.get_legal_stamps(address)) for address in (3, 4)] == [2, 2]

@@ -12,7 +12,7 @@ from stamphunt.judge.ordering.host_timeline import HostTimeline
 from stamphunt.judge.results import WRITE_OPEN
 from stamphunt.model.records import RecordKind
 from tests.support.ordering_logs import LogJudge
-from tests.support.ordering_simulation import BLOCK_COUNT, HOST_COUNT, OrderingSimulation
+from tests.support.ordering_simulation import BLOCK_COUNT, OrderingSimulation
 
 REPLY_KINDS = RecordKind.WRITE_ACKNOWLEDGED, RecordKind.READ_RESULT, RecordKind.READ_LATE
 
@@ -38,7 +38,7 @@ def count_wrong_audit_results(judge, scan):
 async def judge_simulation(simulation, directory, seed):
     """Judge in random chunks, with restarts. Return the judge and the number of false findings."""
     generator = random.Random(seed)
-    judge = LogJudge(simulation.log, directory, HOST_COUNT, ["linearizable", "regular"][seed % 2])
+    judge = LogJudge(simulation.log, directory, ["linearizable", "regular"][seed % 2])
     scans, wrong_count = list(simulation.scans), 0
     while judge.ordered.stage.log_position < len(simulation.log):
         await judge.apply_records(generator.choice([1, 7, 60, 300]))
@@ -80,7 +80,7 @@ def test_findings_do_not_depend_on_chunks_or_checkpoints(tmp_path, seed):
     simulation = OrderingSimulation(seed, tmp_path, stale_seconds=0.005)
     chunked, _ = asyncio.run(judge_simulation(simulation, tmp_path / "chunked", seed))
     consistency = chunked.ordered.judge.consistency
-    whole = LogJudge(simulation.log, tmp_path / "whole", HOST_COUNT, consistency)
+    whole = LogJudge(simulation.log, tmp_path / "whole", consistency)
     assert asyncio.run(whole.apply_records()) == chunked.violations
     assert len(whole.violations) > 100
     assert whole.ordered.counts == chunked.ordered.counts

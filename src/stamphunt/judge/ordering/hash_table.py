@@ -11,8 +11,14 @@ _MIN_ROWS = 512
 
 @subroutine
 def find_row(table: RecordArray, key: int) -> int:
-    """Return the index of `key`, or of the empty row that it would take."""
-    index = hash_word(key) & len(table) - 1
+    """Return the index of a row with `key`, or of the empty row that it would take."""
+    return find_next_row(table, key, hash_word(key) - 1)
+
+
+@subroutine
+def find_next_row(table: RecordArray, key: int, previous: int) -> int:
+    """Like `find_row`, after its result `previous`."""
+    index = previous + 1 & len(table) - 1
     while table[index]["key"] and table[index]["key"] != key:
         index = index + 1 & len(table) - 1
     return index
@@ -46,7 +52,10 @@ def has_capacity(table: RecordArray, row_count: int) -> bool:
 def _insert_rows(rows: RecordArray, table: RecordArray) -> None:
     for index in range(len(rows)):
         if rows[index]["key"]:
-            table[find_row(table, rows[index]["key"])] = rows[index]
+            free = hash_word(rows[index]["key"]) & len(table) - 1
+            while table[free]["key"]:
+                free = free + 1 & len(table) - 1
+            table[free] = rows[index]
 
 
 def create_table(rows: RecordArray, row_count: int) -> RecordArray:

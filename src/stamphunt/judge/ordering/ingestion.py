@@ -172,6 +172,15 @@ def _get_length(log: LogView, index: int) -> int:
 
 
 @subroutine
+def _get_host(log: LogView, index: int) -> int:
+    """Return the host that a record concerns, or -1."""
+    kind = log.records[index]["kind"]
+    if kind in (RecordKind.BATCH.value, RecordKind.WATERMARK.value):
+        return int(np.int64(log.batches[index]["host"]))
+    return int(log.records[index]["content"]) if kind == RecordKind.HOST_DROPPED.value else -1
+
+
+@subroutine
 def _ends_operations(state: StageArrays, log: LogView, index: int) -> bool:
     kind = log.records[index]["kind"]
     if kind in (RecordKind.BATCH.value, RecordKind.WATERMARK.value):
@@ -189,16 +198,19 @@ def _ends_operations(state: StageArrays, log: LogView, index: int) -> bool:
 def _has_capacity(state: StageArrays, log: LogView, index: int, length: int) -> bool:
     totals, entry_count = state.totals[0], batch_format.MAX_BATCH_ENTRIES
     required_count = totals["event_count"] + 2 * length
-    if _ends_operations(state, log, index):
+    has_host = _get_host(log, index) < len(state.hosts)
+    if has_host and _ends_operations(state, log, index):
         required_count += 2 * totals["operation_count"]
     if (
-        required_count <= len(state.events)
+        has_host
+        and required_count <= len(state.events)
         and totals["late_count"] + entry_count <= len(state.late)
         and hash_table.has_capacity(state.operations, totals["operation_count"] + entry_count)
         and hash_table.has_capacity(state.writers, totals["writer_count"] + entry_count)
     ):
         return True
     totals["required_event_count"] = required_count
+    totals["required_host_count"] = _get_host(log, index) + 1
     return False
 
 
@@ -217,20 +229,18 @@ def ingest_records(
         kind, length = log.records[index]["kind"], _get_length(log, index)
         if index + length > len(log.records) or not _has_capacity(state, log, index, length):
             break
-        dropped_host = -1
+        is_dropped = kind == RecordKind.HOST_DROPPED.value
         if kind in (RecordKind.BATCH.value, RecordKind.WATERMARK.value):
             _join_host(state, log.batches[index], log_position + index)
         if kind == RecordKind.BATCH.value:
             _apply_batch(state, log, index, log_position, decoded)
         elif kind == RecordKind.WATERMARK.value:
             _apply_watermark(state, log.watermarks[index], log_position + index)
-            dropped_host = log.watermarks[index]["host"] if log.watermarks[index]["is_last"] else -1
-        elif kind == RecordKind.HOST_DROPPED.value:
-            dropped_host = log.records[index]["content"]
+            is_dropped = log.watermarks[index]["is_last"] != 0
         elif kind <= RecordKind.PAYLOAD.value:
             _apply_untimed(state, log.records[index : index + length], log_position + index)
-        if dropped_host >= 0:
-            _drop_host(state, dropped_host)
+        if is_dropped:
+            _drop_host(state, _get_host(log, index))
         if kind != RecordKind.BATCH.value:
             _advance_watermark(state, length)
         index += length

@@ -17,6 +17,7 @@ from stamphunt.judge.ordering.stage_state import (
     get_present_time,
     make_sort_key,
 )
+from stamphunt.model.layout import BLOCK_MASK
 from stamphunt.model.records import RecordKind
 
 # An abandoned read stays open in the judge this long, so that most late replies need no replay.
@@ -57,6 +58,24 @@ def _add_late(state: StageArrays, entry: np.void, start_position: int) -> None:
 
 
 @subroutine
+def _get_region_start(state: StageArrays, address: int) -> int:
+    return int(address - (address & BLOCK_MASK) % state.totals[0]["region_blocks"])
+
+
+@subroutine
+def _find_operation(state: StageArrays, entry: np.void) -> int:
+    """A request has records, and a row, for each region that it covers."""
+    table, key = state.operations, entry["operation"]
+    index = hash_table.find_row(table, key)
+    while table[index]["key"] and table[index]["address"] != entry["address"]:
+        region_start = _get_region_start(state, entry["address"])
+        if _get_region_start(state, table[index]["address"]) == region_start:
+            break
+        index = hash_table.find_next_row(table, key, index)
+    return index
+
+
+@subroutine
 def _open_operation(state: StageArrays, operation: np.void, entry: np.void, host: int) -> None:
     operation["key"], operation["address"] = entry["operation"], entry["address"]
     operation["count"] = operation["remaining_count"] = entry["count"]
@@ -75,7 +94,7 @@ def _close_operation(state: StageArrays, index: int) -> None:
 @subroutine
 def apply_write(state: StageArrays, entry: np.void, host: int) -> None:
     kind, stamp = entry["kind"], entry["operation"]
-    index = hash_table.find_row(state.operations, stamp)
+    index = _find_operation(state, entry)
     write = state.operations[index]
     is_open = write["key"] != 0
     is_unreported = is_open and write["state"] == OperationState.UNREPORTED.value
@@ -130,7 +149,7 @@ def _start_read(state: StageArrays, read: np.void, entry: np.void, host: int) ->
 def apply_read(state: StageArrays, entry: np.void, host: int) -> bool:
     """Return whether the last event is the entry's result, which its payload must follow."""
     kind, totals = entry["kind"], state.totals[0]
-    index = hash_table.find_row(state.operations, entry["operation"])
+    index = _find_operation(state, entry)
     read = state.operations[index]
     end = max(entry["end"], totals["watermark"])
     if kind in (RecordKind.READ_BEGIN.value, RecordKind.READ_ABANDONED.value):

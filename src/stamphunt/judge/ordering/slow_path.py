@@ -16,12 +16,13 @@ from stamphunt.judge.ordering import hash_table, sorting
 from stamphunt.judge.ordering.stage_state import EVENT_DTYPE, WRITER_DTYPE
 from stamphunt.judge.results import Violation
 from stamphunt.model.arrays import BoolArray, Int64Array, RecordArray
-from stamphunt.model.content import PREFILL_STAMP, SEQUENCE_BITS
+from stamphunt.model.content import PREFILL_STAMP, SECTOR_SIZE, SEQUENCE_BITS
 from stamphunt.model.records import FLAG_HAS_PAYLOAD, RECORD_DTYPE, RecordKind
 
 _PAGES_BEFORE_WINDOW = 16
 _MAX_WINDOW_PAGES = 2048  # a host stops its load within seconds, so its late calls are among them
 _BLOCK_PAGES_BEFORE_WINDOW = 4
+_STAMP_WORD = 3  # of a sector
 _RECORD_FIELDS = list(RECORD_DTYPE.names or ())
 
 
@@ -75,8 +76,12 @@ class _Pairs(NamedTuple):
         return list(zip(self.addresses.tolist(), self.values.tolist(), strict=True))
 
     def select_in(self, other: "_Pairs") -> BoolArray:
-        members = set(other.get_tuples())
-        return np.array([pair in members for pair in self.get_tuples()], np.bool_)
+        addresses, values = (
+            np.unique(np.concatenate(columns), return_inverse=True)[1]
+            for columns in zip(self, other, strict=True)
+        )
+        own_keys, other_keys = np.split(addresses * len(values) + values, [len(self.values)])
+        return np.isin(own_keys, other_keys)
 
 
 def _get_operations(rows: RecordArray) -> _Pairs:
@@ -135,6 +140,7 @@ async def _collect_entries(
             _select_results(older)["content"],
             _select_writes(older)["operation"],
             legal.values[np.isin(legal.addresses, blocks)],
+            *await _read_sector_stamps(reader, reads[needs_history]),
         ]
     )
     stamp_pages = await reader.find_stamp_pages(set(stamps[stamps > PREFILL_STAMP].tolist()))
@@ -142,6 +148,16 @@ async def _collect_entries(
     is_initial = np.isin(reads["content"], (0, PREFILL_STAMP))
     reads = reads[has_write | needs_history | is_initial]
     return np.concatenate([writes, _select_writes(older), _select_writes(others), reads])
+
+
+async def _read_sector_stamps(reader: LogReader, reads: RecordArray) -> list[Int64Array]:
+    """Return the stamps in invalid bytes, which may be a legal mix of those writes."""
+    stamps = []
+    for position in reads["log_position"][reads["flags"] & FLAG_HAS_PAYLOAD > 0].tolist():
+        records = (await reader.read_payload(position))[1:]
+        words = np.column_stack((records["address"], records["content"])).ravel()
+        stamps.append(np.unique(words[_STAMP_WORD :: SECTOR_SIZE // words.itemsize]))
+    return stamps
 
 
 def _create_events(entries: RecordArray, position: int) -> RecordArray:

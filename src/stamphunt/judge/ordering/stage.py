@@ -17,6 +17,7 @@ from stamphunt.judge.protocol import OrderingStatus
 from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.model.content import SEQUENCE_BITS
 from stamphunt.model.histogram import create_histogram
+from stamphunt.model.layout import Layout
 from stamphunt.model.records import RECORD_DTYPE, RecordKind
 
 
@@ -36,7 +37,7 @@ class _StageCheckpoint(Struct, kw_only=True):
 
 
 class OrderingStage:
-    def __init__(self, host_count: int, log_position: int = 0) -> None:
+    def __init__(self, layout: Layout, log_position: int = 0) -> None:
         """The records before `log_position` are of format 1."""
         self.log_position = log_position  # of the next record
         self.position = log_position  # every event with a smaller time has been released
@@ -46,7 +47,7 @@ class OrderingStage:
         self._decoded = np.zeros(MAX_BATCH_ENTRIES, ENTRY_DTYPE)
         self._arrays = StageArrays(
             totals=np.zeros(1, stage_state.TOTALS_DTYPE),
-            hosts=np.zeros(host_count, stage_state.HOST_DTYPE),
+            hosts=np.zeros(0, stage_state.HOST_DTYPE),
             writers=hash_table.create_table(np.zeros(0, stage_state.WRITER_DTYPE), 0),
             operations=hash_table.create_table(np.zeros(0, stage_state.OPERATION_DTYPE), 0),
             events=np.zeros(0, stage_state.EVENT_DTYPE),
@@ -54,13 +55,14 @@ class OrderingStage:
             blind_interval_histogram=create_histogram(),
         )
         self._arrays.totals["watermark"] = log_position
+        self._arrays.totals["region_blocks"] = layout.region_blocks
 
     @classmethod
-    def decode_checkpoint(cls, data: bytes) -> "OrderingStage":
+    def decode_checkpoint(cls, layout: Layout, data: bytes) -> "OrderingStage":
         saved = msgpack.decode(zstandard.decompress(data), type=_StageCheckpoint)
         writers = decode_rows(saved.writers, stage_state.WRITER_DTYPE)
         operations = decode_rows(saved.operations, stage_state.OPERATION_DTYPE)
-        stage = cls(0, saved.log_position)
+        stage = cls(layout, saved.log_position)
         stage.position, stage._next_position = saved.position, saved.next_position
         stage._held_records = decode_rows(saved.held_records, RECORD_DTYPE)
         stage._is_after_gap = saved.is_after_gap
@@ -179,7 +181,9 @@ class OrderingStage:
 
     def _resize_arrays(self, event_count: int) -> None:
         arrays, late_count = self._arrays, self._get_total("late_count")
+        new_host_count = max(self._get_total("required_host_count") - len(arrays.hosts), 0)
         self._arrays = arrays._replace(
+            hosts=concatenate_rows([arrays.hosts, np.zeros(new_host_count, arrays.hosts.dtype)]),
             writers=hash_table.resize_table(
                 arrays.writers, self._get_total("writer_count") + MAX_BATCH_ENTRIES
             ),

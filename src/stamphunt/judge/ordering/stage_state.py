@@ -17,6 +17,7 @@ def _create_dtype(*names: str) -> "np.dtype[np.void]":
 
 
 TOTALS_DTYPE = _create_dtype(
+    "region_blocks",
     "watermark",  # no later event has a smaller time
     "max_time",  # of the reference times in the log so far
     "event_count",
@@ -24,6 +25,7 @@ TOTALS_DTYPE = _create_dtype(
     "operation_count",
     "writer_count",
     "required_event_count",  # the capacity that the next batch or record needs
+    "required_host_count",
     "narrow_count",
     "wide_count",
     "late_read_count",

@@ -21,7 +21,7 @@ def load_kernels(layout: Layout) -> None:
     )
     records["number"] = records["count"] = 1
     batch = timeline.encode_records(records, unix_offset=0)[0]
-    stage = OrderingStage(host_count=1)
+    stage = OrderingStage(layout)
     stage.order_records(batch)
     stage.order_records(timeline.encode_watermark(scanned_at=0, is_last=True))
     decode_entries(batch, 0)
