@@ -157,6 +157,8 @@ class FindingGroup(Struct, kw_only=True):
     waiver: str | None = None
     # Waived findings that may be of an unwaived kind, because evidence is missing.
     unclassified_count: int = 0
+    # Findings without detail, under a waiver for one fault action: another fault may be the cause.
+    unattributed_count: int = 0
 
     def describe_cause(self) -> str:
         servers = f" on {', '.join(self.servers)}" if self.servers else ""
