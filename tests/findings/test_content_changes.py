@@ -1,9 +1,12 @@
 """An unknown write that appears and disappears, before and after its heal window."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from stamphunt.findings.content_changes import ContentChangeFilter
 from stamphunt.judge.judge import Judge
+from stamphunt.judge.operation_index.assembly import decode_stamp
 from stamphunt.model.health import ReplicaSetHealth
 from stamphunt.model.records import RecordKind
 from stamphunt.model.scenario import Contract, Scenario
@@ -20,6 +23,7 @@ class TimedHistory(History):
     def __init__(self):
         super().__init__()
         self.seconds = 0
+        self._reads = []
         self.health = ReplicaSetHealth(HEAL_WINDOW, {})
         spec = create_spec([], Scenario(), Contract(heal_window=HEAL_WINDOW))
         self._filter = ContentChangeFilter(spec, self, self, self.get_servers)
@@ -32,6 +36,15 @@ class TimedHistory(History):
     async def take_generation(self):
         self.append_control(RecordKind.GENERATION)
         return [len(self.rows) - 1]
+
+    def read(self, content, begin=None):
+        """`begin` is when it was issued, if the judge gets its begin later."""
+        begin = len(self.rows) if begin is None else begin
+        self._reads.append(SimpleNamespace(begin=begin, returned=decode_stamp(content)))
+        super().read(content)
+
+    async def get_operations(self, address, stamps, position):
+        return self._reads
 
     def get_time(self):
         return self.seconds
@@ -93,3 +106,13 @@ async def test_later_fault_of_the_replica_set_may_undo_an_unknown_write(server, 
     await history.advance_time(2 * HEAL_WINDOW)
     history.read(history.old)
     assert len(await history.list_violations()) == violation_count
+
+
+async def test_read_counts_from_when_it_was_issued():
+    history = TimedHistory()
+    await history.advance_time(HEAL_WINDOW + 1)
+    begin = len(history.rows)
+    await history.advance_time(1)
+    history.read(history.new, begin)
+    history.read(history.old)
+    assert await history.list_violations() == []

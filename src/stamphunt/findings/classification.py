@@ -1,7 +1,6 @@
 """Name and describe wrong content, without I/O."""
 
 import math
-from collections.abc import Sequence
 from typing import Literal
 
 from stamphunt.findings.violations import describe_stamp
@@ -22,7 +21,6 @@ from stamphunt.model.findings import (
     Stamp,
 )
 from stamphunt.model.layout import Layout
-from stamphunt.model.timeline import FaultEvent
 from stamphunt.stamp.blocks import describe_sectors, generate_block
 
 ReplicaState = Literal["correct", "wrong", "overwritten", "unreachable"]
@@ -94,7 +92,7 @@ def locate_fault(finding: Finding, is_healing: bool, is_settled: bool) -> None:
 
 def refine_finding(finding: Finding) -> None:
     """Correct the kind and the location by the finding's operations, and complete the summary."""
-    kind, explanation = refine_kind(finding), ""
+    kind, explanation = _refine_kind(finding), ""
     if kind != finding.kind:
         finding.kind, finding.may_be_lost = kind, False
         if finding.source == "read":
@@ -113,10 +111,10 @@ def refine_finding(finding: Finding) -> None:
         explanation = " The replicas do not show whether the newer content was stored."
     elif kind == FindingKind.REFUSED_WRITE_APPLIED:
         explanation += _explain_refused_request(finding)
-    finding.summary = (finding.summary or summarize_finding(finding)) + explanation
+    finding.summary = (finding.summary or _summarize_audit_finding(finding)) + explanation
 
 
-def refine_kind(finding: Finding) -> FindingKind:
+def _refine_kind(finding: Finding) -> FindingKind:
     """Return the kind that the write of the found stamp implies, given the finding's evidence."""
     if finding.kind not in STALE_KINDS or Stamp(*split_stamp(finding.content)) in (
         finding.expected_stamps
@@ -141,11 +139,7 @@ def refine_kind(finding: Finding) -> FindingKind:
     return finding.kind if has_stayed or was_read else FindingKind.LATE_WRITE
 
 
-def select_faults(events: Sequence[FaultEvent], servers: list[int]) -> list[FaultEvent]:
-    return [event for event in events if event.affects_servers(servers)][-MAX_FAULTS:]
-
-
-def summarize_finding(finding: Finding) -> str:
+def _summarize_audit_finding(finding: Finding) -> str:
     """Return one sentence for a finding of the audit."""
     wrong = _list_wrong_servers(finding)
     if finding.source == "read_back":

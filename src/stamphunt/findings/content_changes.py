@@ -7,10 +7,12 @@ began a heal window after the block's last write fence and after the last fault 
 
 import asyncio
 import bisect
+import math
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
 from stamphunt.judge.client import HistoryClient
+from stamphunt.judge.operation_index.assembly import decode_stamp
 from stamphunt.judge.results import ContentChange, Violation
 from stamphunt.model.findings import FindingKind
 from stamphunt.model.run import RunSpec
@@ -40,6 +42,8 @@ class ContentChangeFilter:
     ) -> None:
         """`get_servers` returns the replica set of an address, or no server if it is unknown."""
         self._contract = spec.contract
+        # The ordering stage may give the judge a read's begin this much later than it happened.
+        self._max_deferral_seconds = spec.scenario.workload.operation_timeout + 1
         self._history = history
         self._faults = faults
         self._get_servers = get_servers
@@ -65,22 +69,37 @@ class ContentChangeFilter:
         violations, is_refreshed = [], False
         for change in changes:
             following = self._count_samples_before(shard, change.changed_position + 1)
-            preceding = self._count_samples_before(shard, change.first_begin) - 1
-            if following > preceding:
+            if following == len(self._samples):
                 continue
             fenced_seconds = self._samples[following].latest_seconds
-            read_seconds = self._samples[preceding].earliest_seconds
+            read_seconds = self._get_earliest_seconds(shard, change.first_begin)
             if read_seconds <= fenced_seconds + self._contract.heal_window:
                 continue
             if not is_refreshed:
                 await self._faults.refresh()
                 is_refreshed = True
-            if read_seconds > await self._find_heal_deadline(change.address, fenced_seconds):
+            deadline = await self._find_heal_deadline(change.address, fenced_seconds)
+            if deadline < read_seconds <= deadline + self._max_deferral_seconds:
+                read_seconds = self._get_earliest_seconds(shard, await self._find_begin(change))
+            if deadline < read_seconds:
                 violations.append(_create_violation(change))
         return violations
 
     def _count_samples_before(self, shard: int, position: int) -> int:
         return bisect.bisect_left(self._samples, position, key=lambda item: item.positions[shard])
+
+    def _get_earliest_seconds(self, shard: int, position: int) -> float:
+        count = self._count_samples_before(shard, position)
+        return self._samples[count - 1].earliest_seconds if count else -math.inf
+
+    async def _find_begin(self, change: ContentChange) -> int:
+        """Return a position after which reads of both contents were issued, or -1."""
+        operations = await self._history.get_operations(change.address, [], change.position)
+        begins = (
+            max((item.begin for item in operations if item.returned == stamp), default=-1)
+            for stamp in map(decode_stamp, (change.previous_content, change.content))
+        )
+        return min(change.first_begin, *begins)
 
     async def _find_heal_deadline(self, address: int, fenced_seconds: float) -> float:
         servers, health = await self._get_servers(address) or None, self._faults.health
@@ -98,4 +117,6 @@ def _create_violation(change: ContentChange) -> Violation:
         reader=change.reader,
         read_begin=change.read_begin,
         witness=change.previous_content,
+        log_position=change.log_position,
+        record_flags=change.record_flags,
     )

@@ -4,22 +4,11 @@ import numpy as np
 from msgspec import Struct
 
 from stamphunt.model.arrays import Int64Array
-from stamphunt.model.content import Defect
 from stamphunt.model.findings import FindingKind
 
 # Bits of BlockStates.flags.
 WRITE_OPEN = 1  # a write or prefill has an intent and no outcome
 UNFENCED_UNKNOWN = 2  # an unknown write has no write fence, and may still change the block
-
-DEFECT_KINDS = {
-    Defect.TORN: FindingKind.TORN_BLOCK,
-    Defect.CORRUPT: FindingKind.CORRUPT_BLOCK,
-    Defect.MISDIRECTED: FindingKind.MISDIRECTED_BLOCK,
-    Defect.FOREIGN: FindingKind.FOREIGN_BLOCK,
-    Defect.UNREADABLE: FindingKind.UNREADABLE_BLOCK,
-    Defect.MISSING: FindingKind.MISSING_REPLICA,
-    Defect.FILE: FindingKind.WRONG_SIZE,
-}
 
 
 class Violation(Struct, kw_only=True, tag=True):
@@ -54,6 +43,8 @@ class ContentChange(Struct, kw_only=True, tag=True):
     first_begin: int  # the earlier begin of the two reads
     changed_position: int  # as in BlockStates; it is before `first_begin`
     is_unacknowledged: bool  # `content` is the stamp of an unknown write
+    log_position: int = -1  # as in Violation
+    record_flags: int = 0
 
 
 class Note(Struct, tag=True):

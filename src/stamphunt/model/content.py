@@ -59,11 +59,6 @@ def get_defect(content: int) -> Defect:
     return Defect(-content & 7)
 
 
-def has_bytes(content: int) -> bool:
-    """Return whether `content` names a block of bytes, rather than the reason for their absence."""
-    return content >= 0 or get_defect(content) < Defect.UNREADABLE
-
-
 def encode_file_size(size: int) -> int:
     """Return the content ID of a file that a client found to have the wrong `size`, in bytes."""
     return -(min(size + _FIRST_SIZE_DIGEST, _MAX_DIGEST) << _DEFECT_BITS | Defect.FILE)
