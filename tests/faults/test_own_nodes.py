@@ -8,7 +8,7 @@ import pytest
 from stamphunt.faults.protocol import RUN_FAULT, FaultOrder, FaultStatus
 from stamphunt.metadata.store import MetadataUnavailableError
 from stamphunt.model.scenario import FaultSettings
-from stamphunt.runtime.disk import Disk
+from stamphunt.runtime.disk import SYNC_DELAY_FILE, Disk
 from stamphunt.transport.method import RemoteError
 from tests.support.faults import NODE_PROCESSES, create_fault_spec, start_fault_rig
 from tests.support.nodes import wait_until
@@ -236,3 +236,15 @@ async def test_timeline_of_several_pages_is_loaded_whole(tmp_path, monkeypatch):
             await harness.stop_coordinator()
             await harness.start_coordinator()
             assert set(harness.timeline.get_events()) == expected
+
+
+async def test_disk_stays_slow_across_a_power_loss_until_its_fault_ends(tmp_path):
+    slow_disk = FOREVER | {"action": "slow_disk", "delay": 0.3}
+    spec = create_fault_spec(slow_disk, BRIEF | {"action": "power_loss"})
+    path = tmp_path / "nodes/server-0" / SYNC_DELAY_FILE
+    async with start_fault_rig(spec, tmp_path) as harness:
+        await harness.wait_for_event(0)
+        harness.elapsed_seconds = 1
+        assert not (await harness.wait_for_end(1)).error
+        assert float(path.read_text()) == 0.3
+    assert not path.exists()

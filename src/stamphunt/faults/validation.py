@@ -221,8 +221,6 @@ def _check_hooks(fault: FaultSettings, server: str, hooks: Hooks, source: str) -
 
 
 def _check_own_node(spec: RunSpec, fault: FaultSettings, index: int, hooks: Hooks) -> None:
-    if fault.action == "slow_disk" or fault.damage == "fail":
-        raise FaultError("the emulated disk has no such fault")
     if fault.action in ("fill_disk", "power_loss") and has_real_disk(spec, fault.role, True):
         if obstacle := find_loop_disk_obstacle():
             raise FaultError(f"a loop file system for real disk faults failed: {obstacle}")

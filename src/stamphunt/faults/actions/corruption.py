@@ -10,6 +10,7 @@ from pathlib import Path
 from stamphunt.faults.protocol import FaultOrder
 from stamphunt.filestore.data_files import FILES_DIRECTORY
 from stamphunt.model.layout import Layout
+from stamphunt.runtime import disk_faults
 
 
 class ReplicaCorrupter:
@@ -32,6 +33,9 @@ class ReplicaCorrupter:
                 self._write_blocks(order, dict.fromkeys(blocks, bytes(self._layout.block_size)))
             case "roll_back":
                 self._snapshots[order.id] = blocks
+            case "fail":
+                for offset, data in blocks.items():
+                    disk_faults.fail_range(self._get_path(order), offset, len(data))
         return bool(blocks)
 
     def finish_damage(self, order: FaultOrder) -> None:

@@ -14,7 +14,7 @@ from pathlib import Path
 from stamphunt.faults.actions import partition
 from stamphunt.faults.actions.corruption import ReplicaCorrupter
 from stamphunt.faults.actions.filler import Filler, check_fill_target
-from stamphunt.faults.actions.hooked_server import DOWN_ACTIONS, HookedServer
+from stamphunt.faults.actions.hooked_server import DOWN_ACTIONS, HookedServer, get_sync_delay
 from stamphunt.faults.actions.loop_disk import LoopDisk, compute_image_size
 from stamphunt.faults.host_config import HostConfig
 from stamphunt.faults.protocol import FaultError, FaultOrder, ProcessControl
@@ -22,6 +22,7 @@ from stamphunt.faults.validation import has_real_disk, is_external, needs_volati
 from stamphunt.model.output_files import get_node_directory, get_spool_directory
 from stamphunt.model.process_names import format_name
 from stamphunt.model.roles import Role
+from stamphunt.runtime import disk_faults
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import QUOTA_FILE
 from stamphunt.targets.protocol import Target
@@ -68,7 +69,7 @@ class NodeFaults:
             self._disk.mount()
         elif self._fill_directory and os.path.ismount(self._fill_directory):
             check_fill_target(self._fill_directory, self._run_directory)
-        (self._directory / QUOTA_FILE).unlink(missing_ok=True)
+        disk_faults.clear_disk_faults(self._directory)
 
     def release_disk(self) -> None:
         if self._disk:
@@ -88,6 +89,8 @@ class NodeFaults:
         action = order.settings.action
         async with self._lock:
             self._active[order.id] = order
+            if action == "power_loss" and self._emulates_power_loss:
+                await asyncio.to_thread(disk_faults.stall_syncs, self._directory)
             if action in DOWN_ACTIONS:
                 await self._processes.kill(self._get_names(order))
             elif action == "pause":
@@ -179,8 +182,11 @@ class NodeFaults:
             self._wipe_directory()
         elif action == "power_loss" and self._disk:
             self._disk.lose_power()
+        elif action == "power_loss" and self._emulates_power_loss:
+            disk_faults.lose_power(self._directory, order.seed)
         elif action == "partition" and self._uses_nftables:
             partition.load_ruleset(partition.build_ruleset(self._spec, order, table))
+        self._update_sync_delay(action)
         self._update_fill()
 
     def _undo_in_system(self, order: FaultOrder, table: str) -> None:
@@ -192,7 +198,14 @@ class NodeFaults:
         self._server.restore_storage(remaining)
         self._corrupter.finish_damage(order)
         self._update_fill()
+        self._update_sync_delay(order.settings.action)
         self._server.restore_server(remaining)
+
+    def _update_sync_delay(self, changed_action: str) -> None:
+        """A wipe and a power loss remove the delay too, so set it again after every change."""
+        delay = get_sync_delay([order.settings for order in self._active.values()])
+        if not self._is_external and (delay or changed_action == "slow_disk"):
+            disk_faults.set_sync_delay(self._directory, delay)
 
     def _update_fill(self) -> None:
         actions = {order.settings.action for order in self._active.values()}
