@@ -1,6 +1,5 @@
 """Decides how each fault is carried out, and refuses those that cannot be."""
 
-import math
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -81,7 +80,7 @@ def check_faults(
 ) -> None:
     """Raise ConfigurationError unless this machine can carry out every fault that may hit it."""
     node_counts = {role: spec.get_node_count(role) for role in ROLES}
-    validate_faults(spec.scenario.faults, math.inf, node_counts)
+    validate_faults(spec.scenario.faults, spec.scenario.duration, node_counts)
     local_nodes = list(list_local_nodes(spec, machine_index))
     victims: dict[tuple[Role, int], Hooks] = {}
     for number, fault in enumerate(spec.scenario.faults):
