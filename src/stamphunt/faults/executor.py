@@ -11,6 +11,7 @@ import math
 import sys
 from dataclasses import dataclass, field
 from functools import cache
+from pathlib import Path
 
 from msgspec import DecodeError, Struct, json, structs
 
@@ -57,6 +58,12 @@ class _Fault:
     changed: asyncio.Event = field(default_factory=asyncio.Event)
 
 
+def has_unfinished_faults(machine_directory: Path) -> bool:
+    paths = (machine_directory / FAULTS_DIRECTORY).rglob("*.json")
+    records = (json.decode(path.read_bytes(), type=_Record) for path in paths)
+    return any(record.status.state != "ended" for record in records)
+
+
 class FaultExecutor:
     def __init__(
         self,
@@ -67,6 +74,8 @@ class FaultExecutor:
     ) -> None:
         self._spec = context.spec
         self._directory = context.machine_directory / FAULTS_DIRECTORY
+        if context.spec.continuation_index:  # its fault IDs repeat those of the earlier runs
+            self._directory /= str(context.spec.continuation_index)
         self._table_prefix = partition.get_table_prefix(context.spec.endpoints[context.name])
         self._get_target = cache(lambda: load_adapter(self._spec.scenario.target.adapter)(context))
         self._nodes = {
@@ -241,6 +250,6 @@ class FaultExecutor:
             logger.warning("cannot save the status of fault %s: %s", order.id, save_error)
 
     async def _save_record(self, record: _Record) -> None:
-        self._directory.mkdir(exist_ok=True)
+        self._directory.mkdir(parents=True, exist_ok=True)
         path = self._directory / f"{record.order.id}.json"
         await asyncio.to_thread(replace_file, path, json.encode(record))
