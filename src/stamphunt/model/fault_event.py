@@ -36,6 +36,8 @@ class FaultEvent(Struct, frozen=True, kw_only=True):
     # None while the fault lasts. A stall always has an end, which advances while it lasts.
     end_seconds: float | None = None
     heal_window_seconds: float
+    # A history position just after the heal window. Set only if a waiver names the action.
+    healed_position: int | None = None
     planned: bool = True
     confirmed: bool = False  # the machine reported that the fault was applied
     skipped: bool = False  # it had nothing to act on, such as no spare server or no stored data

@@ -103,6 +103,7 @@ class WorkloadSettings(Section, frozen=True, kw_only=True):
 class Waiver(Section, frozen=True, kw_only=True):
     kind: FindingKind
     reason: str
+    action: FaultAction | None = None  # waive only what a fault with this action may have caused
 
 
 class Scenario(Section, frozen=True, kw_only=True):

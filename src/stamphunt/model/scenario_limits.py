@@ -46,13 +46,13 @@ def validate_scenario(scenario: Scenario, server_count: int | None = None) -> No
     ):
         check_range(key, seconds, 0, MAX_SECONDS, " s")
     check_range("contract.replica_count", scenario.contract.replica_count, 1, 16)
-    waived_kinds = [waiver.kind for waiver in scenario.waivers]
+    scopes = [(waiver.kind, waiver.action) for waiver in scenario.waivers]
     for index, waiver in enumerate(scenario.waivers):
         if not waiver.reason.strip():
             raise InvalidValueError(
                 f"waivers[{index}].reason", waiver.reason, "a waiver needs a reason"
             )
-        if waiver.kind in waived_kinds[:index]:
+        if scopes[index] in scopes[:index]:
             raise InvalidValueError(f"waivers[{index}].kind", waiver.kind, "is already waived")
 
 
