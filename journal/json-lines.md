@@ -73,3 +73,23 @@ parent, and the kernels only had to release the GIL.
 **`export`** formats eight digits at a time on one thread, and writes on another. A new buffer for each
 batch caused 225,000 page faults, so `mallopt` now keeps freed buffers. Its user time fell from 3.7 to
 2.3 s; the rest is writing 1.4 GB.
+
+## Replacing the parser with msgspec
+
+The parser and its word tricks were 470 lines of kernels, for a command that is not the main job. They
+were replaced by msgspec, at a known cost: the goal is now only to stay ahead of Porcupine's 325,000
+operations/s. Commit 9bd6218 has the old parser.
+
+A chunk is decoded into typed structs with one call, and list comprehensions make its columns. A chunk
+with a blank line, a nemesis event or an error is decoded again line by line. Per line of 141 bytes,
+decoding took 228 ns, the columns 301, and the whole chunk 626. Untyped decoding alone took 374. The
+guess that decoding would dominate was wrong. `struct.pack` packs a column in 19 ns per value and
+`array` in 36; `np.fromiter` needs 13, but would read the string `"1"` as the integer 1.
+
+| 5 million operations, whole process, load average 32 to 50 on 32 cores | Thousand operations/s |
+|---|---|
+| `check FILE` | 319, 363, 388 |
+| Untyped msgspec decoding alone, in the same rounds (590 on a quiet machine) | 248, 270, 429 |
+| `export`, two digits at a time instead of eight | 950, 988, 1,562 |
+
+An unknown `defect` used to be ignored, so that the read counted as valid. It is now an error.
