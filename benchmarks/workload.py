@@ -18,7 +18,9 @@ import numpy as np
 import psutil
 import uvloop
 
-from stamphunt.judge.judge import Judge
+from stamphunt.judge.ordering import warmup as ordering_warmup
+from stamphunt.judge.ordering.machine_clock import create_machine_clock
+from stamphunt.judge.ordering.reference_clock import ReferenceClock
 from stamphunt.model.content import FIRST_CLIENT_WRITER
 from stamphunt.model.run import COORDINATOR
 from stamphunt.model.scenario import Scenario, TargetSettings, WorkloadSettings
@@ -28,11 +30,11 @@ from stamphunt.workload.client import run_client
 from stamphunt.workload.controller import LoadController
 from stamphunt.workload.relay import Relay
 from stamphunt.workload.warmup import load_kernels
-from tests.support.nodes import create_context, create_spec
-from tests.support.workload import ScriptedTimeline
+from tests.support.nodes import create_context, create_spec, start_metadata_store, wait_until
+from tests.support.workload import CLOCK_PROCESS, ScriptedTimeline, judge_log
 
 JOURNAL_DELAY_SECONDS = 0.002
-RELAYS = ["relay-0", "relay-1"]
+PROCESS_NAMES = [COORDINATOR, CLOCK_PROCESS, "relay-0", "relay-1"]
 SINGLE_BLOCKS = {"write_blocks": (1, 1), "read_blocks": (1, 1)}
 CASES = {
     "peak": SINGLE_BLOCKS | {"client_count": 4, "block_writes_per_second": 0},
@@ -75,11 +77,16 @@ async def run_load(spec, directory, clients, seconds, logs):
         loop.call_later(JOURNAL_DELAY_SECONDS, future.set_result, 0)
         return future
 
-    contexts = [create_context(spec, name, directory) for name in (COORDINATOR, *RELAYS)]
+    contexts = [create_context(spec, name, directory) for name in PROCESS_NAMES]
+    metadata_network = start_metadata_store(spec, directory)
     target = MemoryTarget(contexts[0])
     await target.create_files()
-    controller = LoadController(contexts[0], await target.get_placement(), ScriptedTimeline(), list)
-    services = [controller, *(Relay(context, append_records) for context in contexts[1:])]
+    placement = await target.get_placement()
+    controller = LoadController(
+        contexts[0], placement, ScriptedTimeline(spec), lambda: asyncio.sleep(0, placement)
+    )
+    clock = ReferenceClock(contexts[1], create_machine_clock(contexts[1], "checker"))
+    services = [controller, clock, *(Relay(context, append_records) for context in contexts[2:])]
     tasks = [asyncio.create_task(service.run()) for service in services]
     for context in contexts:
         context.network.listen(context.name)
@@ -94,8 +101,9 @@ async def run_load(spec, directory, clients, seconds, logs):
     relay_seconds = time.process_time() - relay_seconds
     mappings = psutil.Process(clients[0].pid).memory_maps()
     private_bytes = sum(m.private_dirty for m in mappings if not m.path.startswith(str(directory)))
-    if not await controller.drain(30):
-        raise SystemExit("the load did not drain")
+    controller.begin_drain()
+    await wait_until(lambda: not controller.get_undrained_hosts())
+    metadata_network.close()
     for task, context in zip(tasks, contexts, strict=True):
         task.cancel()
         context.network.close()
@@ -113,7 +121,8 @@ async def run_load(spec, directory, clients, seconds, logs):
 def measure_case(name, seconds, overrides):
     workload = WorkloadSettings(prefill_fraction=0.0, **CASES[name] | overrides)
     scenario = Scenario(target=TargetSettings(adapter="memory"), workload=workload)
-    spec = create_spec([COORDINATOR, *RELAYS], scenario, MemoryTarget.get_contract(scenario))
+    spec = create_spec(PROCESS_NAMES, scenario, MemoryTarget.get_contract(scenario))
+    ordering_warmup.load_kernels(spec.layout)
     logs = defaultdict(list)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
         clients = [
@@ -132,8 +141,8 @@ def measure_case(name, seconds, overrides):
                 client.join()
     write_count = unread_count = 0
     for log in logs.values():
-        judge = Judge(spec.layout, "linearizable", None)
-        if (violations := judge.apply(np.concatenate(log))) or judge.history_lost:
+        violations, judge, _ = judge_log(spec, np.concatenate(log))
+        if violations:
             raise SystemExit(f"{name}: the history is wrong: {violations[:1]}")
         write_count += judge.counts.writes_acknowledged
         unread_count += judge.counts.writes_overwritten_unread

@@ -6,12 +6,19 @@ The journal and the store are scripted, so that a test decides when each of them
 import asyncio
 import contextlib
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import numpy as np
 from msgspec import structs
 
-from stamphunt.model.content import FIRST_CLIENT_WRITER, make_stamp
+from stamphunt.judge.judge import Judge
+from stamphunt.judge.ordering import warmup as ordering_warmup
+from stamphunt.judge.ordering.entries import decode_entries
+from stamphunt.judge.ordering.machine_clock import create_machine_clock, read_raw_time
+from stamphunt.judge.ordering.reference_clock import ReferenceClock
+from stamphunt.judge.ordering.stage import OrderingStage
+from stamphunt.model.content import make_stamp
+from stamphunt.model.health import ReplicaSetHealth
 from stamphunt.model.placement import Placement
 from stamphunt.model.records import RECORD_DTYPE, RecordKind
 from stamphunt.model.run import COORDINATOR
@@ -19,12 +26,14 @@ from stamphunt.model.scenario import KIB, CheckerSettings, Contract, Scenario, W
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.targets.protocol import BlockStatus
 from stamphunt.targets.spot_reader import SpotReader
+from stamphunt.transport.method import RpcError
 from stamphunt.workload import warmup
 from stamphunt.workload.client import run_client
 from stamphunt.workload.controller import LoadController
 from stamphunt.workload.relay import Relay
-from tests.support.nodes import create_context, create_spec, wait_until
+from tests.support.nodes import create_context, create_spec, start_metadata_store, wait_until
 
+CLOCK_PROCESS = "judge-0"
 FENCING_CONTRACT = Contract(
     consistency="linearizable", heal_window=1.0, late_write_window=1.0, confirms_fences=True
 )
@@ -48,12 +57,13 @@ def create_scenario(**workload):
 
 
 class ScriptedTimeline:
-    def __init__(self):
+    def __init__(self, spec):
         self.events = []
-        self.unaudited_ids = set()
+        self.health = ReplicaSetHealth.from_spec(spec)
+        self.skipped_seconds = 0.0
 
     def get_time(self):
-        return time.monotonic()
+        return time.monotonic() + self.skipped_seconds
 
     def get_events(self):
         return self.events
@@ -61,10 +71,7 @@ class ScriptedTimeline:
     async def refresh(self):
         pass
 
-    def get_unaudited_faults(self):
-        return [event for event in self.events if event.id in self.unaudited_ids]
-
-    def begin_fault(self, index, action="kill", role="server"):
+    def begin_fault(self, index, action="kill", role="server", heal_window=1.0):
         event = FaultEvent(
             id=f"fault-{len(self.events)}",
             action=action,
@@ -72,14 +79,22 @@ class ScriptedTimeline:
             index=index,
             node=f"{role}-{index}",
             begin_seconds=self.get_time(),
-            heal_window_seconds=1.0,
+            heal_window_seconds=heal_window,
         )
         self.events.append(event)
-        self.unaudited_ids.add(event.id)
+        self.health.apply_event(event)
         return event
 
     def end_fault(self, event):
-        self.events[self.events.index(event)] = structs.replace(event, end_seconds=self.get_time())
+        ended = structs.replace(event, end_seconds=self.get_time())
+        self.events[self.events.index(event)] = ended
+        self.health.apply_event(ended)
+
+
+def list_blocks(entries):
+    """Return the (operation, address) pairs that `entries` cover."""
+    rows = entries[["operation", "address", "count"]].tolist()
+    return {(operation, first + i) for operation, first, count in rows for i in range(count)}
 
 
 class ScriptedJournal:
@@ -87,7 +102,7 @@ class ScriptedJournal:
 
     def __init__(self):
         self.logs = defaultdict(list)
-        self.begun_blocks = set()  # (operation, address) of committed begin records
+        self.intended_blocks = set()  # (operation, address) of committed intents
         self.stalled_shards = set()
         self.pending = []
 
@@ -104,28 +119,22 @@ class ScriptedJournal:
                 self.pending.append((shard, records, future))
                 continue
             self.logs[shard].append(records)
-            for address, _, operation, _, count, kind, _ in records.tolist():
-                if kind in (RecordKind.WRITE_INTENT, RecordKind.READ_BEGIN):
-                    self.begun_blocks.update((operation, address + i) for i in range(count))
+            self.intended_blocks |= list_blocks(records[records["kind"] == RecordKind.WRITE_INTENT])
             future.set_result(0)
 
     def count_stalled_records(self):
         return sum(len(items) for shard, items, _ in self.pending if shard in self.stalled_shards)
 
     def get_log(self, shard):
-        return np.concatenate([np.zeros(0, RECORD_DTYPE), *self.logs[shard]])
+        return np.frombuffer(bytearray().join(r.tobytes() for r in self.logs[shard]), RECORD_DTYPE)
 
     def get_records(self, kind):
-        records = np.concatenate([self.get_log(shard) for shard in {0, *self.logs}])
-        return records[records["kind"] == kind]
+        """Return the records of all shards, with their times."""
+        entries = np.concatenate([decode_entries(self.get_log(s), 0) for s in {0, *self.logs}])
+        return entries[entries["kind"] == kind]
 
     def get_blocks(self, kind):
-        """Return the (operation, address) pairs that records of `kind` cover."""
-        return {
-            (operation, address + index)
-            for address, _, operation, _, count, _, _ in self.get_records(kind).tolist()
-            for index in range(count)
-        }
+        return list_blocks(self.get_records(kind))
 
 
 class Call:
@@ -133,11 +142,14 @@ class Call:
 
     def __init__(self, store, session_id, batch, index, on_complete):
         self._store, self._index, self._on_complete = store, index, on_complete
+        self._observations = batch.file_observations
         start, end = batch.offsets[index : index + 2]
         self.statuses = batch.statuses[start:end]
         self.data = batch.buffer.reshape(len(batch.statuses), -1)[start:end]
         self.is_write = bool(batch.is_write[index])
         self.addresses = range(batch.addresses[index], batch.addresses[index] + end - start)
+        self.issued_at = read_raw_time()
+        self.replied_at = None
         self.operation = make_stamp(session_id, int(batch.sequences[index]))
 
     def get_blocks(self):
@@ -151,7 +163,11 @@ class Call:
                 block[:] = self._store.blocks.get(address, 0)
         self.statuses[:] = BlockStatus.OK
 
+    def add_observation(self, observation):
+        self._observations[self._index] = observation
+
     def reply(self):
+        self.replied_at = read_raw_time()
         self._on_complete(np.array([self._index]))
 
     def finish(self):
@@ -199,27 +215,41 @@ class LoadHarness:
     def __init__(self, directory, scenario, contract):
         relays = [f"relay-{index}" for index in range(scenario.workload.host_count)]
         self.scanners = [f"scanner-{index}" for index in range(6)]  # not started by default
-        self.spec = create_spec([COORDINATOR, *relays, *self.scanners], scenario, contract, 6)
+        self.spec = create_spec(
+            [COORDINATOR, CLOCK_PROCESS, *relays, *self.scanners], scenario, contract, 6
+        )
         self.open_replica = None  # the scanners' adapter method
         self.journal = ScriptedJournal()
         self.store = ScriptedStore()
-        self.store.check_call = self._check_begin_is_durable
-        self.timeline = ScriptedTimeline()
-        self._directory = directory
+        self.store.check_call = self._check_intent_is_durable
+        self.timeline = ScriptedTimeline(self.spec)
+        self.placement = PLACEMENT
+        self._start_counts = Counter()
+        self.directory = directory
         self.relays = {}
         self._processes = {}
 
-    def _check_begin_is_durable(self, call):
-        assert call.get_blocks() <= self.journal.begun_blocks
+    def _check_intent_is_durable(self, call):
+        assert not call.is_write or call.get_blocks() <= self.journal.intended_blocks
+
+    async def _query_placement(self):
+        if self.placement is None:
+            raise RpcError("the store does not answer")
+        return self.placement
+
+    async def drain(self):
+        self.controller.begin_drain()
+        await self.wait_until(lambda: not self.controller.get_undrained_hosts())
 
     def start_process(self, name):
-        context = create_context(self.spec, name, self._directory)
+        context = create_context(self.spec, name, self.directory)
         if name == COORDINATOR:
-            timeline = self.timeline
             self.controller = LoadController(
-                context, PLACEMENT, timeline, timeline.get_unaudited_faults
+                context, PLACEMENT, self.timeline, self._query_placement
             )
             coroutine = self.controller.run()
+        elif name == CLOCK_PROCESS:
+            coroutine = ReferenceClock(context, create_machine_clock(context, "checker")).run()
         elif name in self.scanners:
             SpotReader(context, self)
             coroutine = asyncio.Event().wait()
@@ -227,7 +257,9 @@ class LoadHarness:
             self.relays[name] = Relay(context, self.journal.append)
             coroutine = self.relays[name].run()
         else:
-            coroutine = run_client(context, self.store, FIRST_CLIENT_WRITER + context.index)
+            writer = self.spec.make_client_writer(context.index, self._start_counts[name])
+            self._start_counts[name] += 1
+            coroutine = run_client(context, self.store, writer)
         if name in self.spec.endpoints:
             context.network.listen(name)
         self._processes[name] = context, asyncio.create_task(coroutine)
@@ -260,15 +292,48 @@ class LoadHarness:
         await self.wait_until(lambda: len(self.store.calls) >= expected)
 
 
+def get_call_blocks(calls, is_write):
+    return {block for call in calls if call.is_write == is_write for block in call.get_blocks()}
+
+
+def judge_log(spec, log):
+    """Return the violations of one shard's log, its judge and its ordering stage."""
+    stage = OrderingStage(spec.layout)
+    ordered, judge = stage.order_records(log), Judge(spec.layout, spec.contract.consistency, None)
+    assert RecordKind.NUMBER_GAP not in ordered.records["kind"]
+    return judge.apply(ordered.records, ordered.positions), judge, stage
+
+
+def assert_history_is_complete(harness):
+    """Each intent was issued or cancelled, each call has its outcome, and none is a violation."""
+    layout, get_blocks = harness.spec.layout, harness.journal.get_blocks
+    writes = get_call_blocks(harness.store.calls, is_write=True)
+    assert get_blocks(RecordKind.WRITE_INTENT) - get_blocks(RecordKind.WRITE_NOT_ISSUED) == writes
+    assert get_blocks(RecordKind.WRITE_ACKNOWLEDGED) == writes
+    assert get_blocks(RecordKind.READ_RESULT) == get_call_blocks(harness.store.calls, False)
+    judged_count = 0
+    for shard in range(layout.shard_count):
+        log = harness.journal.get_log(shard)
+        addresses = {address for _, address in list_blocks(decode_entries(log, 0))}
+        assert all(layout.get_shard(address) == shard for address in addresses)
+        violations, judge, stage = judge_log(harness.spec, log)
+        assert (violations, list(stage.get_open_writers())) == ([], [])
+        judged_count += judge.counts.writes_acknowledged
+    assert judged_count == len(writes)
+
+
 @contextlib.asynccontextmanager
 async def run_load(directory, contract=FENCING_CONTRACT, prepare=None, **workload):
     """Start the load. `prepare(harness)` runs before any process starts."""
     warmup.load_kernels()
     harness = LoadHarness(directory, create_scenario(**workload), contract)
+    ordering_warmup.load_kernels(harness.spec.layout)
     if prepare:
         prepare(harness)
     settings = harness.spec.scenario.workload
+    metadata_network = start_metadata_store(harness.spec, directory)
     try:
+        harness.start_process(CLOCK_PROCESS)
         harness.start_process(COORDINATOR)
         for index in range(settings.host_count):
             harness.start_process(f"relay-{index}")
@@ -279,3 +344,4 @@ async def run_load(directory, contract=FENCING_CONTRACT, prepare=None, **workloa
         yield harness
     finally:
         await harness.stop_all()
+        metadata_network.close()

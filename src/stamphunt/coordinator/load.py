@@ -1,18 +1,14 @@
 """The steps from the start of the clients to the end of the drain."""
 
 import asyncio
-import logging
 
 from stamphunt.coordinator.components import Components
 from stamphunt.coordinator.lost_hosts import select_lost_hosts
-from stamphunt.coordinator.placement_watch import wait_for_placement_change
 from stamphunt.coordinator.state import CoordinatorState
 from stamphunt.model.evidence import DrainEvidence
 from stamphunt.model.output_files import FINISH_REQUEST_FILE
 from stamphunt.model.placement import Placement
 from stamphunt.workload.controller import LoadController
-
-logger = logging.getLogger(__name__)
 
 _TICK_SECONDS = 0.05
 
@@ -24,9 +20,8 @@ class LoadDriver:
         self._components = components
         self._context = context = components.context
         self._state = state
-        self._placement = placement
         self._controller = LoadController(
-            context, placement, components.timeline, components.auditor.get_unaudited_faults
+            context, placement, components.timeline, components.target.query_placement
         )
         self.undrained_hosts: dict[int, str] = {}  # with the cause
 
@@ -35,7 +30,6 @@ class LoadDriver:
         components = self._components
         async with asyncio.TaskGroup() as group:
             group.create_task(self._controller.run())
-            group.create_task(self._watch_placement())
             group.create_task(components.reaper.run())
             await components.recorder.run(self._controller, lambda: self._state.phase == "load")
 
@@ -64,18 +58,12 @@ class LoadDriver:
     async def drain_hosts(self) -> DrainEvidence:
         """Return once every client host has journaled all of its results, or is lost."""
         timeline = self._components.timeline
-        lost_hosts: list[int] = []
-        while not await self._controller.drain(5.0):
-            hosts = range(self._context.spec.get_node_count("client"))
-            if lost_hosts := await select_lost_hosts(self._context, timeline, hosts):
+        self._controller.begin_drain()
+        while True:
+            self.undrained_hosts = self._controller.get_undrained_hosts()
+            lost_hosts = await select_lost_hosts(self._context, timeline, self.undrained_hosts)
+            if len(lost_hosts) == len(self.undrained_hosts):
                 break
+            await asyncio.sleep(_TICK_SECONDS)
         await self._components.recorder.save_statistics(self._controller)
         return DrainEvidence(lost_hosts=lost_hosts)
-
-    async def _watch_placement(self) -> None:
-        if not self._context.spec.contract.confirms_fences:
-            await wait_for_placement_change(
-                self._context, self._state, self._placement, self._components.target.get_placement
-            )
-            logger.warning("the placement changed; any server fault now delays all write fences")
-            self._controller.mark_placement_stale()

@@ -31,7 +31,6 @@ _MAX_REPORT_DELAY_SECONDS = 60.0  # of the writes that a relay counted during a 
 
 class LoadStatistics(Struct, kw_only=True):
     journal_wait_histogram: Int64Array = field(default_factory=create_histogram)
-    blind_interval_histogram: Int64Array = field(default_factory=create_histogram)
     journal_wait_max_seconds: float = 0.0
     paused_seconds: float = 0.0  # while the judge lag exceeded its limit
     outcomes_outside_faults: OutcomeCounts = field(default_factory=OutcomeCounts)
@@ -39,7 +38,11 @@ class LoadStatistics(Struct, kw_only=True):
 
 
 def count_bounds(shards: Iterable[ShardStatus]) -> BoundCounts:
-    return BoundCounts()
+    statuses = [shard.ordering for shard in shards]
+    return BoundCounts(
+        narrow=sum(status.operations_with_narrow_bounds for status in statuses),
+        wide=sum(status.operations_with_wide_bounds for status in statuses),
+    )
 
 
 class _OutcomeInterval(NamedTuple):
@@ -119,8 +122,6 @@ class LoadRecorder:
         self.statistics = LoadStatistics(
             journal_wait_histogram=earlier.journal_wait_histogram
             + controller.journal_wait_histogram,
-            blind_interval_histogram=earlier.blind_interval_histogram
-            + controller.blind_interval_histogram,
             journal_wait_max_seconds=max(
                 earlier.journal_wait_max_seconds, controller.journal_wait_max_seconds
             ),
@@ -148,7 +149,7 @@ class LoadRecorder:
         while True:
             await asyncio.sleep(_SAMPLE_INTERVAL_SECONDS)
             previous_seconds, seconds = seconds, self._timeline.get_time()
-            previous_outcomes, outcomes = outcomes, OutcomeCounts()
+            previous_outcomes, outcomes = outcomes, controller.outcomes_outside_faults
             self._outcomes.add_interval(previous_seconds, seconds, outcomes - previous_outcomes)
             for event in health.list_changes(revision):
                 self._outcomes.add_event(event)

@@ -17,8 +17,6 @@ class CoordinatorState(Struct, kw_only=True):
     load_end_unix_time: float | None = None  # for `time_to_verdict_seconds` only
     drain: DrainEvidence | None = None
     expired_steps: dict[str, str] = {}  # by step: what it was waiting for at its deadline
-    first_placement_digest: str = ""  # of the placement at the start of the load
-    has_placement_changed: bool = False
 
     @property
     def phase(self) -> RunPhase:

@@ -50,6 +50,7 @@ def compute_counts(
         block_reads_abandoned=_sum_counts(shards, "reads_abandoned"),
         block_reads_mixed=_sum_counts(shards, "reads_mixed"),
         blocks_prefilled=max((shard.counts.blocks_prefilled for shard in shards), default=0),
+        operations_without_outcome=sum(s.ordering.operations_without_outcome for s in shards),
         faults_healed=healed_fault_count,
     )
     if audit is not None:
@@ -86,6 +87,8 @@ def compute_timings(
     now: float,
 ) -> Timings:
     lag_histogram = sum((shard.lag_histogram for shard in shards), create_histogram())
+    blind_histograms = (shard.ordering.blind_interval_histogram for shard in shards)
+    blind_histogram = sum(blind_histograms, create_histogram())
     # The run clock stands still while the coordinator is down, but the user waits for that too.
     wait_seconds = state.get_seconds_between("drain", "done", now)
     if state.load_end_unix_time is not None:
@@ -102,6 +105,6 @@ def compute_timings(
         journal_wait_p99_ms=get_percentile_ms(statistics.journal_wait_histogram, 99),
         journal_wait_max_ms=round(statistics.journal_wait_max_seconds * 1000, 3),
         judge_lag_p99_ms=get_percentile_ms(lag_histogram, 99),
-        blind_interval_p50_ms=get_percentile_ms(statistics.blind_interval_histogram, 50),
-        blind_interval_p99_ms=get_percentile_ms(statistics.blind_interval_histogram, 99),
+        blind_interval_p50_ms=get_percentile_ms(blind_histogram, 50),
+        blind_interval_p99_ms=get_percentile_ms(blind_histogram, 99),
     )

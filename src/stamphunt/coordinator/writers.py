@@ -1,4 +1,8 @@
-"""Closes the operations of dead client processes, and fences their writes."""
+"""Closes the writers of dead client processes, and fences their writes.
+
+Closing makes each intent without an outcome unknown, so it waits until the relay has journaled and
+removed the writer's spool.
+"""
 
 import asyncio
 import contextlib
@@ -9,13 +13,19 @@ import numpy as np
 
 from stamphunt.agent.protocol import SELECT_DEAD_WRITERS
 from stamphunt.judge.client import HistoryClient
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.records import RecordKind, make_control_record
 from stamphunt.model.timeline import FaultView
 from stamphunt.runtime.context import NodeContext
 from stamphunt.targets.control import TargetControl
 from stamphunt.transport.method import RpcError
+from stamphunt.workload.late_writes import wait_for_late_writes
+from stamphunt.workload.messages import LIST_SPOOLS
 
 _INTERVAL_SECONDS = 1.0
+_CALL_TIMEOUT_SECONDS = 2.0
+_SPOOL_POLL_SECONDS = 0.05
+_RELAY_RESTART_SECONDS = 5.0
 _FINAL_FENCE_TIMEOUT_SECONDS = 5.0
 _CONCURRENT_FENCE_COUNT = 32
 
@@ -37,10 +47,10 @@ class WriterReaper:
             while True:
                 unsettled = await self._get_unsettled_writers() - self._fencing
                 dead = await self._select_dead_writers(unsettled)
-                await self._append_records(RecordKind.WRITER_CLOSED, dead)
-                self._fencing.update(dead)
-                for writer in dead:
-                    group.create_task(self._fence_writer(writer))
+                for host_index, writers in (await self._select_drained_writers(dead)).items():
+                    await self._append_records(RecordKind.WRITER_CLOSED, writers)
+                    self._fencing.update(writers)
+                    group.create_task(self._fence_writers(host_index, writers))
                 await asyncio.sleep(_INTERVAL_SECONDS)
 
     async def settle_writers(self) -> None:
@@ -49,6 +59,7 @@ class WriterReaper:
         No write follows, so a fence cannot change a block's legal contents any more. It only saves
         the audit a second heal window, which is not worth waiting out `late_write_window`.
         """
+        await self._wait_for_spools()
         await self._history.wait_for_judges()
         writers = await self._get_unsettled_writers()
         await self._append_records(RecordKind.WRITER_CLOSED, writers)
@@ -57,6 +68,11 @@ class WriterReaper:
                 async with asyncio.timeout(_FINAL_FENCE_TIMEOUT_SECONDS):
                     dead = await self._select_dead_writers(writers)
                     await asyncio.gather(*map(self._fence_writer, dead))
+
+    async def _wait_for_spools(self) -> None:
+        """Return once no relay that answers has a spool of a dead client."""
+        host_count = self._context.spec.get_node_count("client")
+        await asyncio.gather(*map(self._wait_for_host_spools, range(host_count)))
 
     async def close_late_writers(self) -> None:
         """Close intents that were still in transit from a client host when the load ended."""
@@ -80,38 +96,58 @@ class WriterReaper:
         async def ask_agent(name: str) -> list[int]:
             try:
                 return await self._context.network.call(
-                    name, SELECT_DEAD_WRITERS, by_agent[name], 2
+                    name, SELECT_DEAD_WRITERS, by_agent[name], _CALL_TIMEOUT_SECONDS
                 )
             except RpcError:
                 return []
 
         return [item for items in await asyncio.gather(*map(ask_agent, by_agent)) for item in items]
 
-    async def _fence_writer(self, writer: int) -> None:
+    async def _list_spools(self, host_index: int) -> list[int] | None:
+        """Return None if the relay does not answer."""
+        with contextlib.suppress(RpcError):
+            name = ProcessKind.RELAY.get_name(host_index)
+            return await self._context.network.call(name, LIST_SPOOLS, None, _CALL_TIMEOUT_SECONDS)
+        return None
+
+    async def _select_drained_writers(self, writers: Iterable[int]) -> dict[int, set[int]]:
+        """Return, by host, the writers that are known to have no spool."""
+        by_host: dict[int, set[int]] = defaultdict(set)
+        for writer in writers:
+            by_host[self._context.spec.get_writer_host(writer)].add(writer)
+        replies = await asyncio.gather(*map(self._list_spools, by_host))
+        return {
+            host_index: drained
+            for (host_index, candidates), spools in zip(by_host.items(), replies, strict=True)
+            if spools is not None and (drained := candidates.difference(spools))
+        }
+
+    async def _wait_for_host_spools(self, host_index: int) -> None:
+        loop = asyncio.get_running_loop()
+        answered_at = loop.time()
+        while loop.time() < answered_at + _RELAY_RESTART_SECONDS:
+            if (writers := await self._list_spools(host_index)) is not None:
+                if not await self._select_dead_writers(writers):
+                    return
+                answered_at = loop.time()
+            await asyncio.sleep(_SPOOL_POLL_SECONDS)
+
+    async def _fence_writers(self, host_index: int, writers: set[int]) -> None:
         if self._context.spec.contract.confirms_fences:
-            while not await self._request_fence(writer):
-                await asyncio.sleep(_INTERVAL_SECONDS / 4)
+            await asyncio.gather(*map(self._fence_writer, writers))
         else:
-            await self._wait_for_late_write_window()
+            await wait_for_late_writes(self._faults, host_index)
+            await self._append_records(RecordKind.WRITER_FENCED, writers)
+        self._fencing -= writers
+
+    async def _fence_writer(self, writer: int) -> None:
+        while not await self._request_fence(writer):
+            await asyncio.sleep(_INTERVAL_SECONDS / 4)
         await self._append_records(RecordKind.WRITER_FENCED, [writer])
-        self._fencing.discard(writer)
 
     async def _request_fence(self, writer: int) -> bool:
         async with self._fence_slots:
             return await self._target.fence_session(writer)
-
-    async def _wait_for_late_write_window(self) -> None:
-        """The window restarts after every fault of the store or of a client host."""
-        window = self._context.spec.contract.late_write_window or 0.0
-        start = self._faults.get_time()
-        while True:
-            await asyncio.sleep(_INTERVAL_SECONDS)
-            now = self._faults.get_time()
-            for event in self._faults.get_events():
-                if event.role in ("server", "metadata", "client"):
-                    start = max(start, now if event.end_seconds is None else event.end_seconds)
-            if now > start + window:
-                return
 
     async def _append_records(self, kind: RecordKind, writers: Iterable[int]) -> None:
         if records := [make_control_record(kind, content=writer) for writer in writers]:

@@ -13,6 +13,7 @@ from numba.extending import intrinsic
 
 from stamphunt.model.arrays import BoolArray, ByteArray, Int64Array
 from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT
+from stamphunt.runtime.atomics import compare_and_swap, load_word
 from stamphunt.targets.protocol import BlockStatus
 
 _LOCK_BITS = 12
@@ -22,23 +23,6 @@ LOCK_FILE_BYTES = _LOCK_STRIDE_BYTES << _LOCK_BITS
 _MAX_ATTEMPTS = 4000
 
 _BYTE_POINTER = ir.IntType(8).as_pointer()
-_WORD_POINTER = ir.IntType(64).as_pointer()
-
-
-def _define_load(_context: Any, pointer: Any) -> Any:
-    def generate(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
-        builder.fence("acquire")  # also orders the preceding copy before this load
-        return builder.load_atomic(builder.inttoptr(arguments[0], _WORD_POINTER), "acquire", 8)
-
-    return types.int64(types.int64), generate
-
-
-def _define_compare_and_swap(_context: Any, pointer: Any, expected: Any, value: Any) -> Any:
-    def generate(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
-        word = builder.inttoptr(arguments[0], _WORD_POINTER)
-        return builder.extract_value(builder.cmpxchg(word, *arguments[1:], "seq_cst"), 1)
-
-    return types.boolean(types.int64, types.int64, types.int64), generate
 
 
 def _define_copy(_context: Any, destination: Any, source: Any, size: Any) -> Any:
@@ -52,8 +36,6 @@ def _define_copy(_context: Any, destination: Any, source: Any, size: Any) -> Any
     return types.void(types.int64, types.int64, types.int64), generate
 
 
-_load_word: Any = intrinsic(_define_load)
-_compare_and_swap: Any = intrinsic(_define_compare_and_swap)
 _copy_bytes: Any = intrinsic(_define_copy)
 
 
@@ -61,16 +43,16 @@ _copy_bytes: Any = intrinsic(_define_copy)
 def _transfer_block(lock: int, stored: int, buffered: int, size: int, is_write: bool) -> bool:
     """Return False if the lock stayed busy. A write then has had no effect."""
     for _ in range(_MAX_ATTEMPTS):
-        version = _load_word(lock)
+        version = load_word(lock)
         if version & 1:
             continue
         if not is_write:
             _copy_bytes(buffered, stored, size)
-            if _load_word(lock) == version:
+            if load_word(lock) == version:
                 return True
-        elif _compare_and_swap(lock, version, version + 1):
+        elif compare_and_swap(lock, version, version + 1):
             _copy_bytes(stored, buffered, size)
-            _compare_and_swap(lock, version + 1, version + 2)
+            compare_and_swap(lock, version + 1, version + 2)
             return True
     return False
 

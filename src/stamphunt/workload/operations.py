@@ -1,186 +1,205 @@
-"""The life cycle of a client's requests: begin record, call, timeout, outcome record."""
+"""The life cycle of a client's calls: start, submission, timeout and outcome."""
 
 import asyncio
 import time
-from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass, field
-from functools import partial
+from typing import Protocol
 
 import numpy as np
 
-from stamphunt.model.arrays import ByteArray, Int64Array, RecordArray
-from stamphunt.model.content import SEQUENCE_MASK
-from stamphunt.model.records import FLAG_HAS_PAYLOAD, RecordKind, encode_payload
+from stamphunt.judge.ordering.machine_clock import read_raw_time
+from stamphunt.model.arrays import ByteArray, Int64Array
+from stamphunt.model.content import encode_file_observation
+from stamphunt.model.records import RecordKind
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import MIB
-from stamphunt.targets.protocol import BlockStatus, IoBatch, Session
+from stamphunt.targets.protocol import BlockStatus, IoBatch, Session, TimedCompletion
 from stamphunt.workload.buffers import BufferPool
 from stamphunt.workload.fences import WriteFencer
-from stamphunt.workload.outbox import Outbox
-from stamphunt.workload.planner.planner import Plan
-from stamphunt.workload.record_kernels import append_outcomes, fill_writes
-from stamphunt.workload.requests import (
+from stamphunt.workload.requests import OBSERVATION_OFFSET, SECOND
+from stamphunt.workload.spool.client_kernels import (
     ADDRESS,
-    ANY_ADDRESS,
+    COMPLETED_AT,
     IS_COMPLETE,
-    KIND,
+    IS_WRITE,
+    ISSUED_AT,
     OFFSET,
-    READ,
-    READ_BEFORE_WRITE,
-    SCHEDULED_MICROSECONDS,
     SEQUENCE,
     SERVED_BY,
-    WRITE,
-    FollowUpQueue,
+    fill_writes,
+    verify_reads,
 )
+from stamphunt.workload.spool.writer import SpoolWriter
 
+_BATCH_BYTES = MIB
+_TOTAL_BUFFER_BYTES = 1024 * MIB  # of all clients together
+_EVENTS_PER_BLOCK = 3  # at most: a timeout, a late reply and a file observation
 _MAX_REMEMBERED_PAYLOADS = 4096
 # Under `regular`, the first reads of some bytes may be excused by a running write. The judge needs
 # the bytes again for the read that has no excuse.
 _REGULAR_PAYLOAD_REPEATS = 4
 
 
-@dataclass(slots=True)
-class _Batch:
-    plan: Plan
-    submission_number: int
-    outstanding_count: int
-    is_late: bool = False
-    timer: asyncio.TimerHandle | None = None
-    issued_at: float = field(init=False)
-    buffer: ByteArray = field(init=False)
-    statuses: ByteArray = field(init=False)
+class CallListener(Protocol):
+    def handle_end(self, call_count: int, seconds: float) -> None:
+        """Calls got their reply or timed out after `seconds`. Late replies count 0."""
+
+    def handle_invalid_content(self) -> None: ...
+
+    def handle_error(self, error: Exception) -> None: ...
+
+
+class _Batch(TimedCompletion):
+    """Calls that are submitted together."""
+
+    def __init__(
+        self,
+        table: Int64Array,
+        buffer: ByteArray,
+        block_size: int,
+        on_complete: Callable[["_Batch", Int64Array, int], None],
+    ) -> None:
+        block_count = table.item(OFFSET, -1)
+        self._on_complete = on_complete
+        self.table = table
+        self.buffer = buffer
+        self.words = buffer.view(np.uint64)
+        self.contents = np.zeros(block_count, np.int64)
+        self.io = IoBatch(
+            addresses=table[ADDRESS, :-1],
+            offsets=table[OFFSET],
+            is_write=table[IS_WRITE, :-1].astype(np.bool_),
+            sequences=table[SEQUENCE, :-1],
+            buffer=buffer[: block_count * block_size],
+            statuses=np.zeros(block_count, np.uint8),
+            served_by=table[SERVED_BY, :-1],
+        )
+        self.issued_at = table[ISSUED_AT, :-1]
+        self.completed_at = table[COMPLETED_AT, :-1]
+        self.outstanding_count = len(self.issued_at)
+        self.is_late = False
+        self.timer: asyncio.TimerHandle | None = None
+
+    def __call__(self, indexes: Int64Array) -> None:
+        self._on_complete(self, indexes, read_raw_time())
 
 
 class OperationTracker:
-    """Invariant: a request reaches the session only after its begin record was confirmed."""
+    """Invariant: a call reaches the session only after its slot was marked as started."""
 
     def __init__(
         self,
         spec: RunSpec,
         session: Session,
-        outbox: Outbox,
+        spool: SpoolWriter,
         fencer: WriteFencer,
-        follow_ups: FollowUpQueue,
-        on_end: Callable[[int, float], None],
-        on_error: Callable[[Exception], None],
+        listener: CallListener,
     ) -> None:
-        """`on_end(request_count, seconds)` reports replies and timeouts; late replies count 0."""
+        workload = spec.scenario.workload
         self._block_size = spec.layout.block_size
-        self._timeout = spec.scenario.workload.operation_timeout
-        self._is_regular = spec.contract.consistency == "regular"
+        self._timeout = workload.operation_timeout
+        is_regular = spec.contract.consistency == "regular"
+        self._payload_repeats = _REGULAR_PAYLOAD_REPEATS if is_regular else 1
+        self._is_refusal_atomic = spec.contract.atomic_refusal
         self._session = session
-        self._outbox = outbox
+        self._spool = spool
         self._fencer = fencer
-        self._follow_ups = follow_ups
-        self._on_end = on_end
-        self._on_error = on_error
+        self._listener = listener
         self._loop = asyncio.get_running_loop()
         self._pool = BufferPool(max_free_bytes=max(2 * MIB, 16 * self._block_size))
-        self._waiting_batches: deque[_Batch] = deque()
         self._payload_counts: dict[tuple[int, int], int] = {}
-        self.waiting_count = 0  # requests whose begin record is not confirmed
+        self._batch_blocks = max(_BATCH_BYTES // self._block_size, 1)
+        self._longest_request = max(workload.write_blocks[1], workload.read_blocks[1])
+        buffer_bytes = min(max(_TOTAL_BUFFER_BYTES // workload.client_count, 4 * MIB), 32 * MIB)
+        # A batch keeps its whole buffer until its last call returns.
+        self._free_blocks = max(buffer_bytes // self._block_size, 4 * self._longest_request)
+        self._free_calls = session.max_outstanding_requests
+        self._is_closed = False
         self.running_count = 0  # calls within their timeout
-        self.late_count = 0  # calls past their timeout
-        self.reserved_blocks = 0  # a batch keeps its whole buffer until its last call returns
+        self.is_spool_full = False  # as of the last `issue_calls`
 
-    def begin_requests(self, plan: Plan) -> None:
-        number = self._outbox.add_begins(plan.table, plan.request_count, plan.block_count)
-        self._waiting_batches.append(_Batch(plan, number, plan.request_count))
-        self.waiting_count += plan.request_count
-        self.reserved_blocks += plan.block_count
-
-    def issue_confirmed_requests(self) -> None:
-        batches = self._waiting_batches
-        while batches and batches[0].submission_number <= self._outbox.confirmed_number:
-            self._issue_batch(batches.popleft())
-            if batches:
-                self._outbox.flush()
-
-    def _issue_batch(self, batch: _Batch) -> None:
-        table, count, block_count = batch.plan[:3]
-        size = block_count * self._block_size
-        batch.buffer = self._pool.acquire(size)
-        batch.statuses = np.zeros(block_count, np.uint8)
-        fill_writes(self._outbox.writer_state, table, count, batch.buffer)
-        self.waiting_count -= count
-        self.running_count += count
-        io_batch = IoBatch(
-            addresses=table[ADDRESS, :count],
-            offsets=table[OFFSET, : count + 1],
-            is_write=table[KIND, :count] == WRITE,
-            sequences=table[SEQUENCE, :count],
-            buffer=batch.buffer[:size],
-            statuses=batch.statuses,
-            served_by=table[SERVED_BY, :count],
+    def issue_calls(self, now: int, due_by: int, max_calls: int) -> tuple[int, int]:
+        """Submit one batch of the calls that are due. Return their count, and the next due time."""
+        spool = self._spool
+        spool_blocks = spool.count_free_events() // _EVENTS_PER_BLOCK - self._longest_request
+        self.is_spool_full = spool_blocks <= 0
+        table, peer_due_at, next_due_at = spool.start_calls(
+            now,
+            due_by,
+            min(max_calls, self._free_calls),
+            min(self._batch_blocks, self._free_blocks, spool_blocks),
         )
-        batch.issued_at = time.monotonic()
-        self._session.submit(io_batch, partial(self._handle_completion, batch))
+        if table is None:
+            return 0, next_due_at
+        block_count = table.item(OFFSET, -1)
+        buffer = self._pool.acquire(block_count * self._block_size)
+        batch = _Batch(table, buffer, self._block_size, self._handle_completion)
+        fill_writes(spool.header, table, batch.words)
+        # The event loop's timers are too coarse for a race with a peer. Sleeping would delay the
+        # timestamps of running calls.
+        if peer_due_at > now and not self.running_count:
+            time.sleep(max(peer_due_at - read_raw_time(), 0) / SECOND)
+        call_count = batch.outstanding_count
+        spool.reserve_events(block_count * _EVENTS_PER_BLOCK)
+        self._free_blocks -= block_count
+        self._free_calls -= call_count
+        self.running_count += call_count
+        batch.issued_at.fill(read_raw_time())
+        self._session.submit(batch.io, batch)
         if batch.outstanding_count:
             batch.timer = self._loop.call_later(self._timeout, self._expire_batch, batch)
+        return call_count, next_due_at
 
-    def _handle_completion(self, batch: _Batch, indexes: Int64Array) -> None:
+    def close(self) -> None:
+        """Record nothing more."""
+        self._is_closed = True
+
+    def _handle_completion(self, batch: _Batch, indexes: Int64Array, now: int) -> None:
         try:
-            if len(indexes):
-                self._complete_requests(batch, np.ascontiguousarray(indexes, np.int64))
-        except Exception as error:  # the session must not swallow it: records may be missing
-            self._on_error(error)
+            if len(indexes) and not self._is_closed:
+                self._complete_calls(batch, np.ascontiguousarray(indexes, np.int64), now)
+        except Exception as error:  # the session must not swallow it: events may be missing
+            self._listener.handle_error(error)
 
-    def _complete_requests(self, batch: _Batch, indexes: Int64Array) -> None:
-        now = time.monotonic()
-        outbox, follow_ups = self._outbox, self._follow_ups
-        records = outbox.get_scratch(batch.plan.block_count)
-        follow_ups.reserve(len(indexes))
-        record_count, follow_ups.count, invalid_count, unknown_count = append_outcomes(
-            outbox.writer_state,
-            records,
-            batch.plan.table,
-            indexes,
-            batch.buffer,
-            batch.statuses,
-            batch.is_late,
-            int(now * 1e6),
-            follow_ups.rows,
-            follow_ups.count,
+    def _complete_calls(self, batch: _Batch, columns: Int64Array, now: int) -> None:
+        spool, table, statuses = self._spool, batch.table, batch.io.statuses
+        invalid_count = verify_reads(
+            spool.header, table, columns, batch.words, statuses, batch.contents
         )
-        start = self._add_payloads(batch, records[:record_count]) if invalid_count else 0
-        if start < record_count:
-            submission = outbox.add_scratch(start, record_count)
-            submission.has_outcomes = True
-            submission.created_at = min(submission.created_at, now)
-        if unknown_count or batch.is_late:
-            self._track_unknown_writes(batch, indexes)
-        batch.outstanding_count -= len(indexes)
+        if invalid_count:
+            self._save_payloads(batch, columns)
+        if batch.io.file_observations:
+            invalid_count += self._record_file_observations(batch, columns)
+        if not self._is_refusal_atomic and (statuses == BlockStatus.REFUSED).any():
+            _mark_partial_refusals(batch.io, columns)
+        has_unknown_write = spool.record_outcomes(
+            table, columns, statuses, batch.contents, batch.is_late, now
+        )
+        if invalid_count:
+            self._listener.handle_invalid_content()
+        if has_unknown_write or batch.is_late:
+            self._track_unknown_writes(batch, columns, now)
+        batch.outstanding_count -= len(columns)
         if not batch.outstanding_count:
             if batch.timer:
                 batch.timer.cancel()
             self._pool.release(batch.buffer)
-            self.reserved_blocks -= batch.plan.block_count
-        if batch.is_late:
-            self.late_count -= len(indexes)
-            self._on_end(0, now - batch.issued_at)
-        else:
-            self.running_count -= len(indexes)
-            self._on_end(len(indexes), now - batch.issued_at)
+            self._free_blocks += len(statuses)
+            spool.reserve_events(-len(statuses) * _EVENTS_PER_BLOCK)
+        self._free_calls += len(columns)
+        ended_count = 0 if batch.is_late else len(columns)
+        self.running_count -= ended_count
+        self._listener.handle_end(ended_count, (now - batch.issued_at.item(0)) / SECOND)
 
-    def _add_payloads(self, batch: _Batch, records: RecordArray) -> int:
-        """Add the records up to the last one that gets a payload. Return how many those are."""
-        table = batch.plan.table
-        start = 0
-        for record_index in np.flatnonzero(records["content"] < 0).tolist():
-            address, content, operation = records[record_index].item()[:3]
-            if not self._count_payload(address, content):
-                continue
-            index = (operation & SEQUENCE_MASK) - table[SEQUENCE, 0]
-            offset = (table[OFFSET, index] + address - table[ADDRESS, index]) * self._block_size
-            data = batch.buffer[offset : offset + self._block_size].tobytes()
-            records["flags"][record_index] |= FLAG_HAS_PAYLOAD
-            self._outbox.add_scratch(start, record_index + 1, encode_payload(data).tobytes())
-            start = record_index + 1
-            if self._is_regular:
-                self._follow_ups.append(READ, address, 1)
-        return start
+    def _save_payloads(self, batch: _Batch, columns: Int64Array) -> None:
+        io, size = batch.io, self._block_size
+        for column in columns.tolist():
+            start, end = io.offsets[column : column + 2].tolist()
+            for offset in (start + np.flatnonzero(batch.contents[start:end] < 0)).tolist():
+                address = io.addresses.item(column) + offset - start
+                if self._count_payload(address, batch.contents.item(offset)):
+                    data = io.buffer[offset * size : (offset + 1) * size].tobytes()
+                    self._spool.save_payload(io.sequences.item(column), address, data)
 
     def _count_payload(self, address: int, content: int) -> bool:
         """Return whether the journal still needs these bytes from this client."""
@@ -188,35 +207,51 @@ class OperationTracker:
         count = counts[address, content] = counts.pop((address, content), 0) + 1
         if len(counts) > _MAX_REMEMBERED_PAYLOADS:
             del counts[next(iter(counts))]
-        return count <= (_REGULAR_PAYLOAD_REPEATS if self._is_regular else 1)
+        return count <= self._payload_repeats
 
-    def _track_unknown_writes(self, batch: _Batch, indexes: Int64Array) -> None:
-        table = batch.plan.table
-        is_unknown = (batch.statuses != BlockStatus.OK) & (batch.statuses != BlockStatus.REFUSED)
-        for index in indexes[table[KIND, indexes] == WRITE].tolist():
-            sequence = int(table[SEQUENCE, index])
-            blocks = is_unknown[table[OFFSET, index] : table[OFFSET, index + 1]].copy()
-            if batch.is_late:
-                self._fencer.record_late_reply(sequence, blocks)
-            elif blocks.any():
-                address = int(table[ADDRESS, index])
-                self._fencer.add_write(sequence, address, blocks, has_returned=True)
+    def _record_file_observations(self, batch: _Batch, columns: Int64Array) -> int:
+        """Record each as a read of its own, at the first block that was not transferred."""
+        io = batch.io
+        observed = [column for column in columns.tolist() if column in io.file_observations]
+        for column in observed:
+            statuses = io.statuses[io.offsets[column] : io.offsets[column + 1]]
+            address = io.addresses.item(column) + int(np.argmax(statuses != BlockStatus.OK))
+            self._spool.record_event(
+                RecordKind.READ_RESULT,
+                io.sequences.item(column) + OBSERVATION_OFFSET,
+                read_raw_time(),
+                range(address, address + 1),
+                encode_file_observation(io.file_observations[column]),
+            )
+        return len(observed)
+
+    def _track_unknown_writes(self, batch: _Batch, columns: Int64Array, now: int | None) -> None:
+        """`now` is None at a timeout, when the session still owns the statuses."""
+        io = batch.io
+        for column in columns[io.is_write[columns]].tolist():
+            statuses = io.statuses[io.offsets[column] : io.offsets[column + 1]]
+            is_unknown = (statuses != BlockStatus.OK) & (statuses != BlockStatus.REFUSED)
+            is_unknown |= now is None
+            sequence, issued_at = io.sequences.item(column), batch.issued_at.item(column)
+            if now is not None and batch.is_late:
+                self._fencer.record_late_reply(sequence, is_unknown, now)
+            elif is_unknown.any():
+                address = io.addresses.item(column)
+                self._fencer.add_write(sequence, address, is_unknown, issued_at, now)
 
     def _expire_batch(self, batch: _Batch) -> None:
+        if self._is_closed:
+            return
         batch.is_late = True
-        table = batch.plan.table
-        for index in np.flatnonzero(table[IS_COMPLETE, : batch.plan.request_count] == 0).tolist():
-            request = table[:, index].tolist()
-            address, sequence = request[ADDRESS], request[SEQUENCE]
-            block_count = int(table[OFFSET, index + 1]) - request[OFFSET]
-            if request[KIND] == WRITE:
-                self._outbox.add_range(RecordKind.WRITE_UNKNOWN, address, block_count, sequence)
-                is_unknown = np.ones(block_count, np.bool_)
-                self._fencer.add_write(sequence, address, is_unknown, has_returned=False)
-            else:
-                self._outbox.add_range(RecordKind.READ_ABANDONED, address, block_count, sequence)
-            if request[KIND] == READ_BEFORE_WRITE:
-                self._follow_ups.append(WRITE, ANY_ADDRESS, 0, request[SCHEDULED_MICROSECONDS])
+        self._spool.record_timeouts(batch.table)
+        self._track_unknown_writes(batch, np.flatnonzero(batch.table[IS_COMPLETE, :-1] == 0), None)
         self.running_count -= batch.outstanding_count
-        self.late_count += batch.outstanding_count
-        self._on_end(batch.outstanding_count, self._timeout)
+        self._listener.handle_end(batch.outstanding_count, self._timeout)
+
+
+def _mark_partial_refusals(batch: IoBatch, indexes: Int64Array) -> None:
+    """Without `atomic_refusal`, any part of a refused write of several blocks may be applied."""
+    for index in indexes.tolist():
+        statuses = batch.statuses[batch.offsets[index] : batch.offsets[index + 1]]
+        if len(statuses) > 1:
+            statuses[statuses == BlockStatus.REFUSED] = BlockStatus.UNKNOWN

@@ -1,60 +1,61 @@
-"""The relay process: the link between one host's clients and the journal and the coordinator.
+"""The relay process: plans a host's requests, and journals their intents and outcomes.
 
-It holds no state that matters after a crash: clients keep their records until it confirms them,
-and it confirms a submission only after the journal has confirmed it and all earlier ones.
+It holds no state that matters after a crash. The spools keep each outcome and each cancellation
+until the journal has confirmed it, and a client sees a request only after its intents are durable.
 """
 
 import asyncio
 import contextlib
-import itertools
-import math
-import time
-from collections import deque
-from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+import secrets
+from collections.abc import Awaitable
 from functools import partial
 
-import numpy as np
-
 from stamphunt.journal.client import JournalClient
-from stamphunt.model.arrays import RecordArray
+from stamphunt.judge.ordering.encoder import BatchEncoder
+from stamphunt.judge.ordering.machine_clock import read_raw_time
+from stamphunt.model.output_files import get_spool_directory
 from stamphunt.model.placement import Placement
 from stamphunt.model.process_names import ProcessKind
-from stamphunt.model.records import RECORD_DTYPE, RECORD_SIZE, RecordKind
-from stamphunt.model.run import COORDINATOR
+from stamphunt.model.records import RecordKind
+from stamphunt.model.run import COORDINATOR, RunSpec
 from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.connection import Connection
 from stamphunt.transport.method import RpcError
+from stamphunt.workload.control_link import ControlLink
+from stamphunt.workload.dispatcher import Dispatcher
 from stamphunt.workload.messages import (
-    CONFIRM,
-    HEARTBEAT_INTERVAL_SECONDS,
-    OFFER_HINTS,
+    ABANDON_SPOOL,
+    GET_FENCE_DELAYS,
+    LIST_SPOOLS,
+    OFFER,
     REGISTER,
-    SUBMIT,
-    SYNC,
-    UPDATE,
-    Confirmation,
-    ControlUpdate,
+    SHIP,
+    WAKE,
     Hint,
-    Lease,
-    LoadControl,
+    HostStatus,
+    PeerRequest,
     RelayControl,
-    RelayStatus,
-    Submission,
 )
-from stamphunt.workload.planner.hints import HintQueue
-from stamphunt.workload.planner.mix import compute_mix
-from stamphunt.workload.relay_kernels import group_by_shard
+from stamphunt.workload.pacing import PERMIT_SECONDS
+from stamphunt.workload.planner.mix import get_spot_check_rate
+from stamphunt.workload.requests import SECOND
+from stamphunt.workload.shipper import AppendRecords, Shipper
+from stamphunt.workload.spool.host import HostSpools, Shipment
 from stamphunt.workload.spot_check.checker import SpotChecker
 from stamphunt.workload.statistics import RelayStatistics
 
-_MAX_GROUP_BYTES = 1 << 20
-_SYNC_TIMEOUT_SECONDS = 3.0
-_RETRY_DELAY_SECONDS = 0.1
+_SCAN_INTERVAL_SECONDS = 0.25
+_UNTHROTTLED_SCAN_INTERVAL_SECONDS = 0.025
+_MAX_SCAN_INTERVAL_SECONDS = 1.0
+_MIN_INTERVAL_SECONDS = 0.02
+# Between scans, relays look for writes to spot-check. These bound that work for the whole run.
+_HOST_POLLS_PER_SECOND = 400
+_SPOOL_POLLS_PER_SECOND = 10_000
+# Beyond this, a replacement would wait for the journal while the request that it replaces is due.
+_SLOW_JOURNAL_SECONDS = 0.2
 _PEER_CHECK_INTERVAL_SECONDS = 0.5
 _CONNECT_SECONDS = 10.0
-
-AppendRecords = Callable[[int, RecordArray], "asyncio.Future[int]"]
+_FENCE_QUERY_TIMEOUT_SECONDS = 10.0
 
 
 async def run_relay(context: NodeContext) -> None:
@@ -65,65 +66,72 @@ async def run_relay(context: NodeContext) -> None:
         journal.close()
 
 
-@dataclass(slots=True)
-class _ClientState:
-    connection: Connection
-    valid_at: float = -math.inf  # of the last lease that it was sent
-    drain_token: int = 0  # set once the submission that carried it is durable
-
-
-@dataclass(slots=True)
-class _Group:
-    """Submissions that were appended together."""
-
-    submissions: list[tuple[_ClientState, Submission]]
-    pending_shard_count: int = 0
+def _compute_intervals(spec: RunSpec) -> tuple[float, float]:
+    """Return the seconds between scans of the spools, and between polls for new events."""
+    workload = spec.scenario.workload
+    is_throttled = workload.block_writes_per_second > 0
+    interval = _SCAN_INTERVAL_SECONDS if is_throttled else _UNTHROTTLED_SCAN_INTERVAL_SECONDS
+    interval = min(max(interval, spec.scenario.checker.batch_delay), _MAX_SCAN_INTERVAL_SECONDS)
+    poll_interval = max(
+        workload.host_count / _HOST_POLLS_PER_SECOND,
+        workload.client_count / _SPOOL_POLLS_PER_SECOND,
+        _MIN_INTERVAL_SECONDS,
+    )
+    return interval, min(poll_interval, interval) if get_spot_check_rate(spec) else interval
 
 
 class Relay:
     def __init__(self, context: NodeContext, append_records: AppendRecords) -> None:
         """`append_records` has the guarantees of `JournalClient.append`."""
-        scenario = context.spec.scenario
-        workload = scenario.workload
+        spec, network = context.spec, context.network
+        directory = get_spool_directory(context.machine_directory, context.index)
+        directory.mkdir(parents=True, exist_ok=True)
         self._context = context
-        self._append_records = append_records
-        self._loop = asyncio.get_running_loop()
-        self._batch_delay = scenario.checker.batch_delay
-        self._expected_count = len(range(context.index, workload.client_count, workload.host_count))
-        self._clients: dict[int, _ClientState] = {}  # by client index
-        self._clients_by_connection: dict[Connection, _ClientState] = {}
-        self._received: list[tuple[_ClientState, Submission]] = []
-        self._received_bytes = 0
-        self._is_flush_scheduled = False
-        self._groups: deque[_Group] = deque()
-        self._shard_ends = np.zeros(context.spec.layout.shard_count, np.int64)
-        self._statistics = RelayStatistics()
-        self._hints = HintQueue(compute_mix(workload))
-        self.spot_checker = SpotChecker(context, self._hints)
+        self._scan_interval, self._poll_interval = _compute_intervals(spec)
+        self._encoder = BatchEncoder(context, directory)
+        self._shipper = Shipper(self._encoder, append_records, self._handle_confirmation)
+        self._spools = HostSpools(spec, directory, self._handle_damage)
+        start_id = 0 if self._encoder.is_new_spool else secrets.randbits(32)
+        self._dispatcher = Dispatcher(
+            spec, context.index, start_id, self._spools, self._scan_interval
+        )
+        self._statistics = RelayStatistics(context.index, read_raw_time() / SECOND)
+        self._link = ControlLink(context, self._create_status, self._apply_control)
+        self.spot_checker = SpotChecker(context, self._dispatcher.hints)
+        self._clients: dict[int, Connection] = {}  # by writer
         self._next_relay: Connection | None = None
-        self._control = RelayControl(version=0, load=LoadControl(), active_faults={})
-        self._placement: Placement | None = None
-        self._has_placement = asyncio.Event()
         self._is_connecting = True
-        self._lease = Lease(-math.inf, math.inf)
-        self._failure: asyncio.Future[None] = self._loop.create_future()
+        self._is_scan_requested = asyncio.Event()
+        self._is_active = True  # the judges may be waiting for this host's next scan
+        self._confirmed_scan_at = 0
+        self._spools.open_existing_spools(is_same_boot=not self._encoder.is_new_spool)
 
-        context.network.register(REGISTER, self._register_client)
-        context.network.register(SUBMIT, self._receive_submission)
-        context.network.register(OFFER_HINTS, lambda hints, _: self._hints.add_recent_writes(hints))
+        network.register(REGISTER, self._register_client)
+        network.register(SHIP, lambda *_: self._is_scan_requested.set())
+        network.register(OFFER, lambda offer, _: self._accept_offer(*offer))
+        network.register(LIST_SPOOLS, lambda *_: list(self._spools.by_writer))
+        network.register(
+            GET_FENCE_DELAYS,
+            lambda request, _: network.call(
+                COORDINATOR, GET_FENCE_DELAYS, request, _FENCE_QUERY_TIMEOUT_SECONDS
+            ),
+        )
         self._register_metrics()
 
     async def run(self, *journal_connects: Awaitable[None]) -> None:
         """The load waits for `journal_connects`, for a limited time."""
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._open_connections(journal_connects))
-            tasks.create_task(self._synchronize_control())
-            if self._context.spec.scenario.workload.host_count > 1:
-                tasks.create_task(self._connect_next_relay())
-            try:
-                await self._failure
-            finally:
-                self.spot_checker.close()
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._open_connections(journal_connects))
+                tasks.create_task(self._link.run())
+                tasks.create_task(self._encoder.run())
+                tasks.create_task(self._shipper.run())
+                if self._context.spec.scenario.workload.host_count > 1:
+                    tasks.create_task(self._connect_next_relay())
+                await self._scan_forever()
+        finally:
+            self.spot_checker.close()
+            self._spools.close()
 
     def _register_metrics(self) -> None:
         metrics, blocks = self._context.metrics, self._statistics.kind_blocks
@@ -142,105 +150,101 @@ class Relay:
         )
         metrics.add_gauge("relay_clients", "Connected clients", lambda: len(self._clients))
         metrics.add_gauge(
-            "relay_pending_groups", "Batches that wait for the journal", lambda: len(self._groups)
+            "relay_unconfirmed_outcomes",
+            "Outcomes in the spools that wait for the journal",
+            self._spools.count_unconfirmed_events,
         )
 
-    def _register_client(self, client_index: int, connection: Connection) -> None:
-        client = _ClientState(connection)
-        self._clients[client_index] = self._clients_by_connection[connection] = client
-        connection.add_close_callback(partial(self._remove_client, client_index, client))
-        if self._placement is not None:
-            self._update_client(client, self._control.load, self._placement)
+    def _register_client(self, writer: int, connection: Connection) -> None:
+        self._clients[writer] = connection
+        connection.add_close_callback(partial(self._remove_client, writer, connection))
+        self._spools.open_spool(writer)
 
-    def _remove_client(self, client_index: int, client: _ClientState) -> None:
-        del self._clients_by_connection[client.connection]
-        if self._clients.get(client_index) is client:
-            del self._clients[client_index]
+    def _remove_client(self, writer: int, connection: Connection) -> None:
+        if self._clients.get(writer) is connection:
+            del self._clients[writer]
+            self._is_scan_requested.set()
 
-    def _receive_submission(self, submission: Submission, connection: Connection) -> None:
-        self._received.append((self._clients_by_connection[connection], submission))
-        self._received_bytes += len(submission.records)
-        if submission.upcoming_writes:
-            self.spot_checker.add_upcoming_writes(submission.upcoming_writes)
-        if self._received_bytes > _MAX_GROUP_BYTES:
-            self._flush_submissions()
-        elif not self._is_flush_scheduled:
-            self._is_flush_scheduled = True
-            if self._batch_delay:
-                self._loop.call_later(self._batch_delay, self._flush_submissions)
+    def _handle_damage(self, writer: int) -> None:
+        self._encoder.reset_spool()
+        self._is_active = True
+        if connection := self._clients.get(writer):
+            connection.notify(ABANDON_SPOOL, None)
+
+    async def _scan_forever(self) -> None:
+        loop = asyncio.get_running_loop()
+        while True:
+            self._is_scan_requested.clear()
+            scanned_at = loop.time()
+            self._scan_spools()
+            deadline = scanned_at + self._scan_interval
+            while not self._is_scan_requested.is_set():
+                poll_at = loop.time() + self._poll_interval
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout_at(min(poll_at, deadline)):
+                        await self._is_scan_requested.wait()
+                if poll_at >= deadline:
+                    break
+                self.spot_checker.observe_events(self._spools.collect_events())
             else:
-                self._loop.call_soon(self._flush_submissions)
+                await asyncio.sleep(max(scanned_at + _MIN_INTERVAL_SECONDS - loop.time(), 0))
 
-    def _flush_submissions(self) -> None:
-        self._is_flush_scheduled = False
-        if not self._received or self._failure.done():
-            return
-        group = _Group(self._received)
-        self._received, self._received_bytes = [], 0
-        try:
-            self._append_group(group)
-        except Exception as error:  # a later confirmation would cover the missing records
-            self._failure.set_exception(error)
-            return
-        self._groups.append(group)
-        if not group.pending_shard_count:
-            self._confirm_groups()
+    def _scan_spools(self) -> None:
+        spools, dispatcher, load = self._spools, self._dispatcher, self._link.control.load
+        wait_seconds = self._shipper.get_wait_seconds()
+        if wait_seconds > PERMIT_SECONDS:
+            return  # the clients have stopped, and the spools keep the rest
+        dead_count = sum(map(spools.close_if_dead, spools.by_writer.keys() - self._clients.keys()))
+        now = read_raw_time()
+        upcoming = dispatcher.scan_plans(now)
+        self.spot_checker.observe_events(spools.collect_events())
+        events = spools.get_unshipped_events()
+        self._statistics.add_events(events, now / SECOND)
+        if load.rate_multiplier:
+            hints = dispatcher.hints.observe_events(events, now / SECOND)
+            dispatcher.repeat_mixed_reads(events, now)
+            if wait_seconds < _SLOW_JOURNAL_SECONDS:
+                self.spot_checker.add_upcoming_requests(dispatcher.revise_requests(upcoming, now))
+            self._send_offer(hints, dispatcher.take_outgoing_requests())
+            dispatcher.extend_plans(now)
+        shipment = spools.take_records(now)
+        was_active, self._is_active = self._is_active, load.is_loading or spools.has_open_requests()
+        if was_active or self._is_active or dead_count or len(shipment.records):
+            self._shipper.add_shipment(shipment, is_last=not self._is_active)
 
-    def _append_group(self, group: _Group) -> None:
-        data = bytearray().join([submission.records for _, submission in group.submissions])
-        if not data:
-            return
-        records = np.frombuffer(data, RECORD_DTYPE)
-        grouped = np.empty(len(data) // RECORD_SIZE, RECORD_DTYPE)
-        group_by_shard(records, self._context.spec.layout.region_blocks, grouped, self._shard_ends)
-        handle_append = partial(self._handle_append, group)
-        start = 0
-        for shard, end in enumerate(self._shard_ends.tolist()):
-            if end > start:
-                group.pending_shard_count += 1
-                self._append_records(shard, grouped[start:end]).add_done_callback(handle_append)
-                start = end
-        self._statistics.add_records(records)
-        self.spot_checker.observe_records(records)
-        if hints := self._hints.observe_records(records, time.monotonic()):
-            self._offer_hints(hints)
+    def _ship_intents(self) -> None:
+        if self._is_active and (shipment := self._spools.take_intents()).progress:
+            self._shipper.add_shipment(shipment)
 
-    def _handle_append(self, group: _Group, append: "asyncio.Future[int]") -> None:
-        if append.cancelled():
-            return
-        if error := append.exception():
-            if not self._failure.done():
-                self._failure.set_exception(error)
-            return
-        group.pending_shard_count -= 1
-        if not group.pending_shard_count:
-            self._confirm_groups()
+    def _handle_confirmation(self, shipment: Shipment, wait_seconds: float) -> None:
+        self._confirmed_scan_at = shipment.scanned_at or self._confirmed_scan_at
+        permitted_until = min(
+            self._confirmed_scan_at + int(PERMIT_SECONDS * SECOND), self._link.valid_until
+        )
+        for writer in self._spools.confirm_shipment(shipment, permitted_until, read_raw_time()):
+            if connection := self._clients.get(writer):
+                connection.notify(WAKE, None)
+        if len(shipment.records):
+            self._statistics.add_journal_wait(wait_seconds)
 
-    def _confirm_groups(self) -> None:
-        now = time.monotonic()
-        while self._groups and not self._groups[0].pending_shard_count:
-            for client, submission in self._groups.popleft().submissions:
-                if submission.needs_confirmation:
-                    hint_count = submission.hint_count
-                    hints = self._hints.take_hints(hint_count, now) if hint_count else []
-                    confirmation = Confirmation(submission.number, self._lease, hints, hint_count)
-                    client.connection.notify(CONFIRM, confirmation)
-                    client.valid_at = self._lease.valid_at
-                if submission.drain_token:
-                    client.drain_token = submission.drain_token
-                self._statistics.add_durable_submission(submission, now)
-
-    def _offer_hints(self, hints: list[Hint]) -> None:
+    def _send_offer(self, hints: list[Hint], requests: list[PeerRequest]) -> None:
         if self._next_relay is None or self._next_relay.is_closed:
-            self._hints.add_recent_writes(hints)
-        else:
-            self._next_relay.notify(OFFER_HINTS, hints)
+            self._accept_offer(hints, requests)
+        elif hints or requests:
+            self._next_relay.notify(OFFER, (hints, requests))
+
+    def _accept_offer(self, hints: list[Hint], requests: list[PeerRequest]) -> None:
+        """The next scan ships the intents: a peer request is due later than that."""
+        now = read_raw_time()
+        self._dispatcher.hints.add_recent_writes(hints)
+        for request in requests:
+            self._dispatcher.add_peer_request(request, now)
 
     async def _open_connections(self, journal_connects: tuple[Awaitable[None], ...]) -> None:
         """Connect before the load, because a TLS handshake stalls both sides for milliseconds."""
-        journal = asyncio.gather(*journal_connects)
+        journal = asyncio.gather(*journal_connects, self._encoder.wait_until_synchronized())
         try:
-            await self._has_placement.wait()
+            await self._link.wait_for_control()
             peers = map(self._context.network.get_connection, self.spot_checker.list_peers())
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_CONNECT_SECONDS):
@@ -253,70 +257,45 @@ class Relay:
         host_count = self._context.spec.scenario.workload.host_count
         name = ProcessKind.RELAY.get_name((self._context.index + 1) % host_count)
         while True:
-            try:
+            with contextlib.suppress(RpcError):
                 self._next_relay = await self._context.network.get_connection(name)
-            except RpcError:
-                self._next_relay = None
+                is_closed = asyncio.Event()
+                self._next_relay.add_close_callback(is_closed.set)
+                await is_closed.wait()
             await asyncio.sleep(_PEER_CHECK_INTERVAL_SECONDS)
 
-    async def _synchronize_control(self) -> None:
-        while True:
-            # The reply is computed after this moment, however long it is delayed.
-            sent_at = time.monotonic()
-            try:
-                control = await self._context.network.call(
-                    COORDINATOR, SYNC, self._create_status(sent_at), _SYNC_TIMEOUT_SECONDS
-                )
-            except RpcError:
-                self._lease = Lease(self._lease.valid_at, math.inf)
-                await asyncio.sleep(_RETRY_DELAY_SECONDS)
-                continue
-            now, connected_since = time.monotonic(), self._lease.connected_since
-            if connected_since > now or now - self._lease.valid_at > _SYNC_TIMEOUT_SECONDS:
-                connected_since = now
-            self._lease = Lease(sent_at, connected_since)
-            if control is not None:
-                self._apply_control(control)
-            if self._control.load.is_loading:
-                for client in self._clients_by_connection.values():
-                    if sent_at - client.valid_at > HEARTBEAT_INTERVAL_SECONDS:
-                        self._update_client(client)
-
-    def _create_status(self, now: float) -> RelayStatus:
-        token = self._control.load.drain_token
-        is_drained = (
-            token
-            and len(self._clients) == self._expected_count
-            and all(client.drain_token == token for client in self._clients.values())
-        )
-        oldest_at = self._groups[0].submissions[0][1].created_at if self._groups else now
-        return RelayStatus(
-            host_index=self._context.index,
-            control_version=self._control.version,
+    def _create_status(self) -> HostStatus:
+        token = self._link.control.load.drain_token
+        return HostStatus(
             client_count=len(self._clients),
             is_connecting=self._is_connecting,
-            drain_token=token if is_drained else 0,
-            counts=self._statistics.take_counts(now - oldest_at),
+            drain_token=token,
+            undrained_cause=self._describe_undrained() if token else "",
+            counts=self._statistics.take_counts(
+                self._shipper.get_wait_seconds(), self._spools.is_cpu_bound()
+            ),
         )
 
-    def _apply_control(self, control: RelayControl) -> None:
-        previous, self._control = self._control, control
-        self._placement = control.placement or self._placement
-        assert self._placement is not None
-        self._statistics.set_active_faults(self._placement, control.active_faults)
-        faulty_sets = itertools.chain.from_iterable(control.active_faults.values())
-        self._hints.set_faulty_sets(self._placement, faulty_sets)
-        self.spot_checker.apply_control(control, self._placement)
-        self._has_placement.set()
-        if control.placement is not None or control.load != previous.load:
-            for client in self._clients_by_connection.values():
-                self._update_client(client, control.load, control.placement)
+    def _describe_undrained(self) -> str:
+        if event_count := self._spools.count_unconfirmed_events():
+            return f"{event_count} outcome(s) are not journaled"
+        if call_count := sum(spool.running_count for spool in self._spools.by_writer.values()):
+            return f"{call_count} call(s) are still open"
+        if self._is_active or self._shipper.get_wait_seconds():
+            return "the cancellation of its planned writes is not journaled"
+        return ""
 
-    def _update_client(
-        self,
-        client: _ClientState,
-        control: LoadControl | None = None,
-        placement: Placement | None = None,
+    def _apply_control(
+        self, previous: RelayControl, control: RelayControl, placement: Placement, origin: float
     ) -> None:
-        client.valid_at = self._lease.valid_at
-        client.connection.notify(UPDATE, ControlUpdate(self._lease, control, placement))
+        has_moved = control.placement_version != previous.placement_version
+        if has_moved or control.faults != previous.faults:
+            self._statistics.set_faults(control.faults, placement, origin)
+            self.spot_checker.set_faults(control.faults, placement)
+        if control.load != previous.load:
+            self._dispatcher.set_load(control.load, origin)
+            self._is_scan_requested.set()
+        if has_moved or control.steering != previous.steering:
+            is_journal_slow = self._shipper.get_wait_seconds() > _SLOW_JOURNAL_SECONDS
+            self._dispatcher.set_steering(control.steering, placement, not is_journal_slow)
+            self._ship_intents()

@@ -1,38 +1,70 @@
-"""The array layouts that a client's kernels share.
+"""Planned requests. A request is one or more calls on one range, with no gap between them.
 
-A request table has one row per field and one column per request, so that a row is an array of an
-IoBatch. It has one spare column, for the last offset.
+Times are nanoseconds of CLOCK_MONOTONIC_RAW, which all processes of a machine share.
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
-from stamphunt.model.arrays import Int64Array
+from stamphunt.judge.jit import subroutine
 
-ADDRESS, OFFSET, SEQUENCE, SERVED_BY, KIND, SCHEDULED_MICROSECONDS, IS_COMPLETE = range(7)
-IS_RARE = 7  # the range is unlikely to be written again before an audit
-FIELD_COUNT = 8
+SECOND = 10**9
+NEVER = (1 << 63) - 1
+NO_RANK = -1  # the `rank` of a request whose range is final
 
-# A write of the same range follows a READ_BEFORE_WRITE.
-WRITE, READ, READ_BEFORE_WRITE = range(3)
+# Patterns, and the calls of each: "r" is a read, and "w" a write.
+(
+    READ,
+    AIMED_READ,  # the relay replaces its range with a hint, if it has one
+    WRITE,
+    READ_THEN_WRITE,
+    LOCAL_PROBE,
+    CLIENT_PROBE,  # another client of the host does PEER_READS meanwhile
+    HOST_PROBE,  # another host does PEER_READS meanwhile
+    RACING_PROBE,  # another host does a PEER_WRITE at the same time
+    PEER_READS,  # ends early when a read returns `awaited_stamp`
+    PEER_WRITE,
+) = range(10)
+_CALLS = ("r", "r", "w", "rw", "wwr", "w", "w", "wr", "rrrrrrrr", "wr")
+STEP_COUNTS = np.array([len(calls) for calls in _CALLS])
+WRITE_COUNTS = np.array([calls.count("w") for calls in _CALLS])
+_WRITE_MASKS = np.array([sum((c == "w") << i for i, c in enumerate(calls)) for calls in _CALLS])
 
-ANY_ADDRESS = -1  # in a follow-up: the planner draws the range
+# Sequences grow roughly in the order of issue, because a write fence voids all lower ones. So each
+# scheduled call reserves a block of sequences for what is inserted later. Its replacements take
+# the next even offsets, an inserted call the last even one, and a file observation the odd offset
+# after its call.
+SEQUENCE_STRIDE = 16
+REPLACEMENT_OFFSET = 2
+INSERTED_OFFSET = SEQUENCE_STRIDE - 2
+OBSERVATION_OFFSET = 1
+
+REQUEST_DTYPE = np.dtype(
+    [
+        ("address", "<i8"),
+        ("due_at", "<i8"),  # 0 if the load is unthrottled
+        ("sequence", "<i8"),  # of the first call; 0 until the request is in a spool
+        ("rank", "<i8"),  # in the Zipf distribution
+        ("awaited_stamp", "<i8"),
+        ("replaced_state", "<i8"),  # the state word of the slot that this request replaces, or 0
+        ("writer", "<i4"),
+        ("seed", "<u4"),  # of the random choices that steering repeats
+        ("count", "<u2"),
+        ("pattern", "u1"),
+        ("is_rare", "?"),  # the range is unlikely to be written again before an audit
+    ],
+    align=True,
+)
+RequestArray = NDArray[np.void]
 
 
-class FollowUpQueue:
-    """Requests that result from earlier ones. They are planned before any new request.
+@subroutine
+def is_write_step(pattern: int, step: int) -> bool:
+    return bool(_WRITE_MASKS[pattern] >> step & 1)
 
-    A row is (kind, address, block count, scheduled microseconds, is rare). Kernels use the array.
-    """
 
-    def __init__(self) -> None:
-        self.rows: Int64Array = np.empty((16, 5), np.int64)
-        self.count = 0
-
-    def reserve(self, row_count: int) -> None:
-        if self.count + row_count > len(self.rows):
-            self.rows = np.resize(self.rows, (2 * (self.count + row_count), 5))
-
-    def append(self, kind: int, address: int, block_count: int, scheduled: int = 0) -> None:
-        self.reserve(1)
-        self.rows[self.count] = kind, address, block_count, scheduled, 0
-        self.count += 1
+def create_requests(request_count: int, **fields: object) -> RequestArray:
+    requests = np.zeros(request_count, REQUEST_DTYPE)
+    for name, value in fields.items():
+        requests[name] = value
+    return requests

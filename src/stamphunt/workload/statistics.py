@@ -1,20 +1,30 @@
-"""Load statistics: a relay counts them from its records, and the controller adds them up."""
+"""A relay's load statistics, counted from its clients' events."""
 
 from collections import Counter
 
 import numpy as np
+from numpy.typing import NDArray
 
-from stamphunt.model.arrays import Int64Array, RecordArray
+from stamphunt.judge.jit import kernel, subroutine
+from stamphunt.model.arrays import BoolArray, Int64Array
+from stamphunt.model.evidence import OutcomeCounts
 from stamphunt.model.histogram import create_histogram, get_bucket
-from stamphunt.model.placement import Placement
-from stamphunt.model.records import RECORD_SIZE, RecordKind
-from stamphunt.workload.messages import LoadCounts, Submission
-from stamphunt.workload.relay_kernels import count_intents_by_set, count_records
+from stamphunt.model.placement import Placement, compute_unit
+from stamphunt.model.records import RecordKind
+from stamphunt.workload.messages import FaultState, LoadCounts
+from stamphunt.workload.requests import SECOND
+from stamphunt.workload.spool.layout import EventArray
+
+_KIND_COUNT = RecordKind.READ_LATE + 1
+_INTERVAL_DTYPE = np.dtype([("begin", "<f8"), ("end", "<f8"), ("block_writes", "<i8")])
+
+_compute_unit = subroutine(compute_unit)
+_get_bucket = subroutine(get_bucket)
 
 
 def pack_histogram(histogram: Int64Array) -> Int64Array:
-    buckets = np.flatnonzero(histogram)
-    return np.column_stack((buckets, histogram[buckets])).ravel()
+    buckets = histogram.nonzero()[0]
+    return np.array((buckets, histogram[buckets])).ravel("F")
 
 
 def add_packed_histogram(histogram: Int64Array, packed: Int64Array) -> None:
@@ -23,74 +33,135 @@ def add_packed_histogram(histogram: Int64Array, packed: Int64Array) -> None:
 
 
 class RelayStatistics:
-    """For display only: records that a client resends are counted again."""
+    """The events that a restarted relay ships again are counted again. Times are in seconds."""
 
-    def __init__(self) -> None:
-        self.kind_blocks = np.zeros(256, np.int64)  # since the start, by record kind
+    def __init__(self, host_index: int, now: float) -> None:
+        self._host_index = host_index
+        self.kind_blocks = np.zeros(_KIND_COUNT, np.int64)  # since the start, by record kind
         self._reported_kind_blocks = self.kind_blocks.copy()
-        self._placement: Placement | None = None
-        self._active_faults: dict[str, list[int]] = {}
-        self._set_blocks = np.zeros(0, np.int64)
+        self._counted_until = now
         self._start_interval()
+        # Until the first control, any error may be due to a fault.
+        self._fault_ids: list[str] = []
+        unknown_placement = Placement([[]], 1, 1, np.zeros(1, np.int64))
+        self.set_faults(FaultState(excused_hosts=[host_index]), unknown_placement, 0.0)
 
     def _start_interval(self) -> None:
-        self._submission_count = self._checker_bound_count = 0
+        self._counted_since = self._counted_until
         self._longest_wait_seconds = 0.0
+        self._unexcused_blocks = np.zeros(_KIND_COUNT, np.int64)
         self._write_latencies = create_histogram()
         self._journal_waits = create_histogram()
-        self._blind_intervals = create_histogram()
         self._fault_block_writes: Counter[str] = Counter()
 
-    def set_active_faults(self, placement: Placement, active_faults: dict[str, list[int]]) -> None:
-        self._attribute_writes()
+    def set_faults(self, faults: FaultState, placement: Placement, run_origin: float) -> None:
+        """`run_origin` is the time on this host's clock at which the run seconds were 0."""
+        self._collect_fault_writes()
         self._placement = placement
-        self._active_faults = active_faults
-        self._set_blocks = np.zeros(len(placement.replica_sets), np.int64)
+        self._table = np.require(placement.table, np.int64, ["C", "W"])
+        set_count = len(placement.replica_sets)
+        self._is_excused = np.full(set_count, self._host_index in faults.excused_hosts)
+        self._is_excused[faults.excused_sets] = True
+        self._fault_ids = list(faults.intervals)
+        self._intervals = np.zeros(len(self._fault_ids), _INTERVAL_DTYPE)
+        self._is_affected = np.zeros((set_count, len(self._fault_ids)), np.bool_)
+        for index, item in enumerate(faults.intervals.values()):
+            begin, end = item.begin_seconds + run_origin, item.end_seconds + run_origin
+            self._intervals[index] = begin * SECOND, end * SECOND, 0
+            self._is_affected[item.set_indexes, index] = True
 
-    def add_records(self, records: RecordArray) -> None:
-        count_records(records, self.kind_blocks, self._write_latencies)
-        if self._active_faults and (placement := self._placement):
-            count_intents_by_set(
-                records,
-                placement.unit_blocks,
-                placement.units_per_file,
-                placement.table,
-                self._set_blocks,
-            )
+    def add_events(self, events: EventArray, now: float) -> None:
+        """`events` are all those since the previous call, up to `now`."""
+        self._counted_until = now
+        _count_events(
+            events,
+            self._placement.unit_blocks,
+            self._placement.units_per_file,
+            self._table,
+            self._is_excused,
+            self._is_affected,
+            self._intervals,
+            self.kind_blocks,
+            self._unexcused_blocks,
+            self._write_latencies,
+        )
 
-    def add_durable_submission(self, submission: Submission, now: float) -> None:
-        seconds = now - submission.created_at
-        bucket, weight = get_bucket(seconds), len(submission.records) // RECORD_SIZE
-        if submission.has_begins:
-            self._journal_waits[bucket] += weight
-            self._longest_wait_seconds = max(self._longest_wait_seconds, seconds)
-            self._submission_count += 1
-            self._checker_bound_count += submission.is_checker_bound
-        if submission.has_outcomes:
-            self._blind_intervals[bucket] += weight
+    def add_journal_wait(self, seconds: float) -> None:
+        self._journal_waits[get_bucket(seconds)] += 1
+        self._longest_wait_seconds = max(self._longest_wait_seconds, seconds)
 
-    def take_counts(self, current_wait_seconds: float) -> LoadCounts:
+    def take_counts(self, current_wait_seconds: float, is_cpu_bound: bool) -> LoadCounts:
         """Return the counts since the previous call."""
-        self._attribute_writes()
+        self._collect_fault_writes()
         blocks = (self.kind_blocks - self._reported_kind_blocks).tolist()
+        unexcused = self._unexcused_blocks.tolist()
         self._reported_kind_blocks = self.kind_blocks.copy()
         counts = LoadCounts(
+            seconds=self._counted_until - self._counted_since,
             acknowledged_blocks=blocks[RecordKind.WRITE_ACKNOWLEDGED],
             unknown_blocks=blocks[RecordKind.WRITE_UNKNOWN],
             refused_blocks=blocks[RecordKind.WRITE_REFUSED],
             read_blocks=blocks[RecordKind.READ_RESULT],
-            submission_count=self._submission_count,
-            checker_bound_count=self._checker_bound_count,
+            outcomes_outside_faults=OutcomeCounts(
+                writes_acknowledged=unexcused[RecordKind.WRITE_ACKNOWLEDGED],
+                writes_failed=unexcused[RecordKind.WRITE_REFUSED]
+                + unexcused[RecordKind.WRITE_UNKNOWN],
+                reads_served=unexcused[RecordKind.READ_RESULT],
+                reads_failed=unexcused[RecordKind.READ_FAILED]
+                + unexcused[RecordKind.READ_ABANDONED],
+            ),
+            is_cpu_bound=is_cpu_bound,
             longest_journal_wait_seconds=max(self._longest_wait_seconds, current_wait_seconds),
             write_latencies=pack_histogram(self._write_latencies),
             journal_waits=pack_histogram(self._journal_waits),
-            blind_intervals=pack_histogram(self._blind_intervals),
             fault_block_writes=dict(self._fault_block_writes),
         )
         self._start_interval()
         return counts
 
-    def _attribute_writes(self) -> None:
-        for event_id, set_indexes in self._active_faults.items():
-            self._fault_block_writes[event_id] += int(self._set_blocks[set_indexes].sum())
-        self._set_blocks[:] = 0
+    def _collect_fault_writes(self) -> None:
+        if self._fault_ids:
+            block_writes = self._intervals["block_writes"]
+            for index in block_writes.nonzero()[0].tolist():
+                self._fault_block_writes[self._fault_ids[index]] += block_writes.item(index)
+            block_writes[:] = 0
+
+
+@kernel
+def _count_events(
+    events: EventArray,
+    unit_blocks: int,
+    units_per_file: int,
+    placement_table: Int64Array,
+    is_excused: BoolArray,
+    is_affected: BoolArray,
+    intervals: NDArray[np.void],
+    kind_blocks: Int64Array,
+    unexcused_blocks: Int64Array,
+    latencies: Int64Array,
+) -> None:
+    for event in events:
+        kind = event["kind"]
+        if kind == RecordKind.WRITE_ACKNOWLEDGED.value:
+            seconds = (event["completed_at"] - event["scheduled_at"]) / SECOND
+            latencies[_get_bucket(seconds)] += event["count"]
+        if event["is_late"]:  # its call has been counted, with an earlier event
+            is_outcome = kind <= RecordKind.WRITE_REFUSED.value
+            kind_blocks[kind] += event["count"] * is_outcome
+            continue
+        kind_blocks[kind] += event["count"]
+        has_excuse = False  # a request fails as a whole if one of its replica sets is down
+        for address in range(event["address"], event["address"] + event["count"]):
+            unit = _compute_unit(address, unit_blocks, units_per_file)
+            set_index = placement_table[unit % len(placement_table)]
+            has_excuse |= is_excused[set_index]
+            if kind <= RecordKind.WRITE_UNKNOWN.value and is_excused[set_index]:
+                for index in range(len(intervals)):
+                    interval = intervals[index]
+                    interval["block_writes"] += (
+                        is_affected[set_index, index]
+                        and interval["begin"] <= event["completed_at"]
+                        and event["issued_at"] <= interval["end"]
+                    )
+        if not has_excuse:
+            unexcused_blocks[kind] += event["count"]

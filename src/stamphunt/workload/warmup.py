@@ -4,22 +4,17 @@ import numpy as np
 
 from stamphunt.model.layout import Layout
 from stamphunt.model.placement import Placement
-from stamphunt.model.records import RecordKind
+from stamphunt.model.records import TIMED_RECORD_DTYPE
 from stamphunt.model.scenario import Scenario
-from stamphunt.targets.protocol import allocate_buffer
-from stamphunt.workload.messages import LoadControl
-from stamphunt.workload.outbox import Outbox
-from stamphunt.workload.planner.hints import HintQueue
-from stamphunt.workload.planner.mix import compute_mix
+from stamphunt.workload.messages import Steering
 from stamphunt.workload.planner.planner import Planner
-from stamphunt.workload.record_kernels import append_outcomes, fill_writes
-from stamphunt.workload.relay_kernels import group_by_shard
+from stamphunt.workload.spool import client_kernels, layout, relay_kernels
+from stamphunt.workload.spool.records import copy_until_invalid
 from stamphunt.workload.statistics import RelayStatistics
 
 
 def load_kernels() -> None:
-    scenario = Scenario()
-    layout = Layout(
+    run_layout = Layout(
         run_id=1,
         block_size=512,
         file_count=1,
@@ -28,22 +23,30 @@ def load_kernels() -> None:
         region_blocks=8,
         shard_count=1,
     )
-    placement = Placement([[0]], 8, 1, np.zeros(1, np.int64))
-    planner = Planner(scenario, layout, writer=2)
-    planner.apply_control(LoadControl(), placement)
-    table = planner.plan_requests(1, 0.0, 1, 1).table
-    planner.preview_writes(0, 1)
+    planner = Planner(Scenario(), run_layout, host_index=0, start_id=0)
+    planner.set_files(0, 0)
+    planner.set_steering(Steering(full_sets=[0]), Placement([[0]], 8, 1, np.zeros(1, np.int64)))
+    planned = planner.plan_requests(1)
 
-    outbox = Outbox(layout, writer=2)
-    outbox.add_begins(table, 0, 1)
-    outbox.add_range(RecordKind.WRITE_FENCED, 0, 1, 1)
-    state, records, buffer = outbox.writer_state, outbox.get_scratch(1)[:0], allocate_buffer(4096)
-    fill_writes(state, table, 0, buffer)
-    indexes, follow_ups = np.zeros(0, np.int64), planner.follow_ups.rows
-    append_outcomes(state, records, table, indexes, buffer, buffer, False, 0, follow_ups, 0)
+    header, integers = np.zeros(layout.HEADER_WORDS, np.int64), np.zeros(1, np.int64)
+    events, records = np.zeros(1, layout.EVENT_DTYPE), np.zeros(1, TIMED_RECORD_DTYPE)
+    spool = layout.SpoolArrays(header, integers, integers, integers, integers, planned, events)
+    relay_kernels.add_requests(spool, planned[:0], True, records, 0)
+    relay_kernels.cancel_requests(spool)
+    relay_kernels.scan_slots(spool, integers, 0, 0, 0, 0, records, 0, planned, 0)
+    relay_kernels.collect_upcoming(spool, integers, planned, 0)
+    relay_kernels.collect_events(spool, 0, events, 0)
+    relay_kernels.end_interrupted_calls(spool, 0)
+    relay_kernels.publish_slots(header, 0, 0)
+    copy_until_invalid(events, records)
+    RelayStatistics(0, 0.0).add_events(events, 0.0)
 
-    group_by_shard(records, 1, records, np.zeros(1, np.int64))
-    statistics = RelayStatistics()
-    statistics.set_active_faults(placement, {"": [0]})
-    statistics.add_records(records)
-    HintQueue(compute_mix(scenario.workload)).observe_records(records, 0.0)
+    cursor, columns = client_kernels.create_cursor(spool), integers[:0]
+    table = np.zeros((client_kernels.FIELD_COUNT, 1), np.int64)
+    words, statuses = np.zeros(0, np.uint64), np.zeros(0, np.uint8)
+    client_kernels.start_calls(spool, cursor, 0, 0, 0, 0, table)
+    client_kernels.fill_writes(header, table, words)
+    client_kernels.verify_reads(header, table, columns, words, statuses, integers)
+    client_kernels.record_outcomes(spool, cursor, table, columns, statuses, integers, False, 0)
+    client_kernels.record_timeouts(spool, cursor, table, 0)
+    client_kernels.record_event(spool, layout.CallDetails(0, 0, 0, 0, False, False), 0, 0, 0, 0)

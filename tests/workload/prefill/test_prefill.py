@@ -15,7 +15,13 @@ from stamphunt.targets import control_protocol
 from stamphunt.targets.protocol import BlockStatus
 from stamphunt.workload.prefill import control as prefill
 from tests.support.nodes import create_context, create_spec, start_metadata_store, wait_until
-from tests.support.workload import FENCING_CONTRACT, Call, ScriptedStore, create_scenario
+from tests.support.workload import (
+    FENCING_CONTRACT,
+    Call,
+    ScriptedStore,
+    ScriptedTimeline,
+    create_scenario,
+)
 
 
 class PrefillRig(ScriptedStore):
@@ -41,7 +47,9 @@ class PrefillRig(ScriptedStore):
     def start_prefill(self):
         context = create_context(self.spec, COORDINATOR, self.directory)
         self.networks[object()] = context.network
-        return asyncio.create_task(prefill.run_prefill(context, self, self.progress.append))
+        return asyncio.create_task(
+            prefill.run_prefill(context, self, self.progress.append, ScriptedTimeline(self.spec))
+        )
 
     async def append_control(self, records):
         self.records += records[["kind", "address", "content"]].tolist()

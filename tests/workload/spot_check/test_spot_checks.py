@@ -1,4 +1,4 @@
-"""Spot checks, from a relay through the scanners and the coordinator to every client's planner."""
+"""Spot checks, from a relay through the scanners and the coordinator to every host's plan."""
 
 import asyncio
 import contextlib
@@ -66,7 +66,7 @@ async def test_no_host_writes_a_block_until_its_replicas_agree(tmp_path, wrong_b
     async with run_checked_load(tmp_path) as (harness, address, overrides):
         overrides[address] = wrong_bytes
         await harness.wait_until(lambda: is_quarantined(harness, address))
-        await harness.wait_for_calls(300)  # the writes that were already planned
+        await harness.wait_for_calls(300)  # the quarantine reaches the other host
         write_count = count_writes(harness, address)
         await harness.wait_for_calls(500)
         assert count_writes(harness, address) == write_count

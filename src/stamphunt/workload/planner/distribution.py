@@ -3,8 +3,8 @@
 import math
 
 import numpy as np
-from numba import njit
 
+from stamphunt.judge.jit import subroutine
 from stamphunt.stamp.kernels import WordArray, mix_word
 
 _U = np.uint64
@@ -12,26 +12,26 @@ _GOLDEN = _U(0x9E3779B97F4A7C15)
 _UNIT = 2.0**-53
 
 
-@njit(cache=True)
+@subroutine
 def hash_to_fraction(value: int, salt: int) -> float:
     """Return a number in [0, 1) that depends only on the arguments."""
     return float(mix_word(mix_word(_U(value) + _GOLDEN) ^ _U(salt)) >> _U(11)) * _UNIT
 
 
-@njit(cache=True)
+@subroutine
 def draw_fraction(generator: WordArray) -> float:
     """Advance the SplitMix64 state `generator[0]`, and return a number in [0, 1)."""
     generator[0] += _GOLDEN
     return float(mix_word(generator[0]) >> _U(11)) * _UNIT
 
 
-@njit(cache=True)
+@subroutine
 def draw_integer(generator: WordArray, low: int, high: int) -> int:
     """Return an integer in [low, high]."""
     return min(low + int(draw_fraction(generator) * (high - low + 1)), high)
 
 
-@njit(cache=True)
+@subroutine
 def integrate_density(rank: float, exponent: float) -> float:
     """Return the integral of x ** -exponent from 1 to `rank`."""
     if exponent == 1.0:
@@ -39,21 +39,21 @@ def integrate_density(rank: float, exponent: float) -> float:
     return math.expm1((1 - exponent) * math.log(rank)) / (1 - exponent)
 
 
-@njit(cache=True)
+@subroutine
 def _invert_integral(area: float, exponent: float) -> float:
     if exponent == 1.0:
         return math.exp(area)
     return math.exp(math.log1p(max(area * (1 - exponent), _UNIT - 1)) / (1 - exponent))
 
 
-@njit(cache=True)
+@subroutine
 def compute_zipf_constants(count: int, exponent: float) -> tuple[float, float, float]:
     """Return the `constants` of `draw_rank`."""
     squeeze = 2 - _invert_integral(integrate_density(2.5, exponent) - 2.0**-exponent, exponent)
     return integrate_density(1.5, exponent) - 1, integrate_density(count + 0.5, exponent), squeeze
 
 
-@njit(cache=True)
+@subroutine
 def draw_rank(
     generator: WordArray,
     count: int,
@@ -79,7 +79,7 @@ def draw_rank(
     return rank - 1
 
 
-@njit(cache=True)
+@subroutine
 def permute_index(index: int, count: int, key: int) -> int:
     """Map [0, count) onto itself: a bijection on the next power of two, with cycle walking."""
     bit_count = math.frexp(float(max(count - 1, 1)))[1]

@@ -1,34 +1,46 @@
-"""A relay's choice of aimed reads for its clients. No I/O: time is an argument.
+"""A relay's choice of ranges from its clients' outcomes: aimed reads, and writes that race a heal.
 
-Hints only choose what is read, so every queue is bounded and drops its oldest entries.
+No I/O: time is an argument. Hints are optional, so each queue is bounded and drops its oldest.
 """
 
+import random
 from collections import deque
-from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
 
 import numpy as np
 
-from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.model.placement import Placement
 from stamphunt.model.records import RecordKind
-from stamphunt.workload.messages import Hint
+from stamphunt.workload import requests
+from stamphunt.workload.messages import Hint, RecoveryStage, Steering
 from stamphunt.workload.planner.mix import RequestMix
-from stamphunt.workload.relay_kernels import collect_writes
+from stamphunt.workload.spool.layout import EventArray
 
 _QUEUE_LENGTH = 2048
-_OFFER_INTERVAL_SECONDS = 0.005
 _DELAYS_AFTER_FENCE_SECONDS = (0.25, 2.0)
 _RECENT_WRITE_TURN = 4  # every fourth hint is a recent write, even while suspects wait
+# A heal can begin before the relay learns that the fault has ended, so rewrites start earlier.
+_DEGRADED_REWRITE_PROBABILITY = 0.25
+_HEALING_REWRITE_PROBABILITY = 0.6  # at first; it falls as the budget is used
+_REWRITTEN_SHARE = 1 / 3  # of a fault's writes, during the heal; the rest prove a lost heal
+
+
+@dataclass(slots=True)
+class _FaultWrites:
+    """This host's writes to one replica set during its faults. A heal must copy them."""
+
+    stage: RecoveryStage
+    ranges: deque[Hint]
+    rewrite_budget: int = 0
+    rewrite_count: int = 0
 
 
 class HintQueue:
-    def __init__(self, mix: RequestMix) -> None:
-        self._hints_per_write = mix.hint_probability / (mix.write_probability or 1.0)
-        self._ring = np.zeros((_QUEUE_LENGTH, 2), np.int64)
-        self._write_count = 0
-        self._processed_count = 0
+    def __init__(self, mix: RequestMix, generator: random.Random) -> None:
+        aimed_probability = mix.probabilities[requests.AIMED_READ]
+        self._hints_per_write = aimed_probability / (mix.write_probability or 1.0)
+        self._generator = generator
         self._offer_credit = 0.0
-        self._next_offer_at = 0.0
         self._taken_count = 0
         self._recent_writes: deque[Hint] = deque(maxlen=_QUEUE_LENGTH)  # of the previous host
         self._suspects: deque[Hint] = deque(maxlen=_QUEUE_LENGTH)
@@ -36,36 +48,54 @@ class HintQueue:
             delay: deque(maxlen=_QUEUE_LENGTH) for delay in _DELAYS_AFTER_FENCE_SECONDS
         }
         self._placement: Placement | None = None
-        self._is_faulty = np.zeros(0, np.bool_)  # by replica set
-        self._fault_writes: dict[int, deque[Hint]] = {}  # by faulty replica set
+        self._fault_writes: dict[int, _FaultWrites] = {}  # by replica set
 
-    def set_faulty_sets(self, placement: Placement, set_indexes: Iterable[int]) -> None:
-        """What was written to a set during its fault becomes due when the set is absent here."""
-        self._placement = placement
-        self._is_faulty = np.zeros(len(placement.replica_sets), np.bool_)
-        self._is_faulty[list(set_indexes)] = True
-        for set_index in list(self._fault_writes):
-            if not self._is_faulty[set_index]:
-                self._suspects.extend(self._fault_writes.pop(set_index))
+    @property
+    def has_fault_writes(self) -> bool:
+        return any(writes.ranges for writes in self._fault_writes.values())
 
-    def observe_records(self, records: RecordArray, now: float) -> list[Hint]:
-        """Return the writes that the next host should read, if an offer is due."""
-        if not self._hints_per_write:
+    def set_steering(self, steering: Steering, placement: Placement) -> bool:
+        """Return whether a heal of this host's writes has begun. They are then due for reads."""
+        previous, has_new_heal = self._fault_writes, False
+        if self._placement is not None and placement is not self._placement:
+            old_sets, new_sets = self._placement.replica_sets, placement.replica_sets
+            by_servers = {frozenset(old_sets[index]): item for index, item in previous.items()}
+            keys = {index: frozenset(new_sets[index]) for index in steering.sets}
+            previous = {index: by_servers[key] for index, key in keys.items() if key in by_servers}
+        self._placement, self._fault_writes = placement, {}
+        for set_index, item in steering.sets.items():
+            writes = previous.get(set_index) or _FaultWrites(
+                item.stage, deque(maxlen=_QUEUE_LENGTH)
+            )
+            if writes.stage < RecoveryStage.HEALING <= item.stage:
+                self._suspects.extend(writes.ranges)
+                writes.rewrite_budget = round(len(writes.ranges) * _REWRITTEN_SHARE)
+                writes.rewrite_count = 0
+                has_new_heal |= bool(writes.ranges)
+            writes.stage = item.stage
+            if item.stage != RecoveryStage.HEALED:
+                self._fault_writes[set_index] = writes
+        return has_new_heal
+
+    def observe_events(self, events: EventArray, now: float) -> list[Hint]:
+        """Return the writes that the next host should read."""
+        kinds = events["kind"]
+        kind_counts = np.bincount(kinds, minlength=RecordKind.READ_BEGIN).tolist()
+        if kind_counts[RecordKind.WRITE_REFUSED] or kind_counts[RecordKind.WRITE_UNKNOWN]:
+            has_failed = (kinds == RecordKind.WRITE_REFUSED) | (kinds == RecordKind.WRITE_UNKNOWN)
+            self._suspects.extend(list_ranges(events[has_failed]))
+        if kind_counts[RecordKind.WRITE_FENCED]:
+            for hint in list_ranges(events[kinds == RecordKind.WRITE_FENCED]):
+                for delay, queue in self._delayed.items():
+                    queue.append((now + delay, hint))
+        if any(writes.stage < RecoveryStage.HEALING for writes in self._fault_writes.values()):
+            self._add_fault_writes(events[kinds <= RecordKind.WRITE_UNKNOWN][-_QUEUE_LENGTH:])
+        self._offer_credit += kind_counts[RecordKind.WRITE_ACKNOWLEDGED] * self._hints_per_write
+        offer_count, self._offer_credit = divmod(self._offer_credit, 1)
+        if not offer_count:
             return []
-        self._write_count, has_suspects = collect_writes(records, self._ring, self._write_count)
-        if has_suspects:
-            self._add_suspects(records, now)
-        new_count = self._write_count - self._processed_count
-        if not new_count or now < self._next_offer_at:
-            return []
-        self._next_offer_at = now + _OFFER_INTERVAL_SECONDS
-        self._processed_count = self._write_count
-        if self._is_faulty.any():
-            self._add_fault_writes(self._get_latest_writes(new_count))
-        self._offer_credit += new_count * self._hints_per_write
-        offer_count = min(int(self._offer_credit), new_count)
-        self._offer_credit %= 1
-        return list(_list_hints(self._get_latest_writes(offer_count))) if offer_count else []
+        indexes = (kinds == RecordKind.WRITE_ACKNOWLEDGED.value).nonzero()[0]
+        return list_ranges(events.take(indexes[-min(int(offer_count), _QUEUE_LENGTH) :]))
 
     def add_recent_writes(self, hints: list[Hint]) -> None:
         self._recent_writes.extend(hints)
@@ -86,35 +116,40 @@ class HintQueue:
             hints.append((suspects if is_suspect else recent_writes).pop())
         return hints
 
-    def _get_latest_writes(self, count: int) -> Int64Array:
-        indexes = np.arange(self._write_count - min(count, _QUEUE_LENGTH), self._write_count)
-        return self._ring.take(indexes % _QUEUE_LENGTH, axis=0)
+    def take_rewrites(self, planned: requests.RequestArray) -> dict[int, Hint]:
+        """Return, by index in `planned`, the fault-time ranges that some writes go to instead."""
+        assert self._placement is not None
+        patterns = planned["pattern"]
+        is_write = (patterns == requests.WRITE) | (patterns == requests.READ_THEN_WRITE)
+        indexes = (is_write & (planned["rank"] != requests.NO_RANK)).nonzero()[0][:_QUEUE_LENGTH]
+        set_indexes = self._placement.get_set_indexes(planned["address"][indexes])
+        return {
+            index: hint
+            for index, set_index in zip(indexes.tolist(), set_indexes.tolist(), strict=True)
+            if (writes := self._fault_writes.get(set_index))
+            and (hint := self._take_rewrite(writes))
+        }
 
-    def _add_suspects(self, records: RecordArray, now: float) -> None:
-        failed = _select_ranges(records, RecordKind.WRITE_REFUSED, RecordKind.WRITE_UNKNOWN)
-        self._suspects.extend(_list_hints(failed))
-        self._add_fault_writes(failed)
-        for hint in _list_hints(_select_ranges(records, RecordKind.WRITE_FENCED)):
-            for delay, queue in self._delayed.items():
-                queue.append((now + delay, hint))
+    def _take_rewrite(self, writes: _FaultWrites) -> Hint | None:
+        """The time of the heal is unknown, so the rate of rewrites falls without reaching 0."""
+        probability = _DEGRADED_REWRITE_PROBABILITY * (writes.stage == RecoveryStage.DEGRADED)
+        if writes.stage == RecoveryStage.HEALING and writes.rewrite_budget:
+            unused_share = 1 - writes.rewrite_count / writes.rewrite_budget
+            probability = _HEALING_REWRITE_PROBABILITY * unused_share**2
+        if not writes.ranges or self._generator.random() >= probability:
+            return None
+        writes.rewrite_count += 1
+        writes.ranges.rotate(self._generator.randrange(len(writes.ranges)))
+        return writes.ranges.pop()
 
-    def _add_fault_writes(self, ranges: Int64Array) -> None:
-        if self._placement is None:
-            return
-        set_indexes = self._placement.get_set_indexes(ranges[:, 0])
-        is_faulty = self._is_faulty[set_indexes]
-        hints = _list_hints(ranges[is_faulty])
-        for set_index, hint in zip(set_indexes[is_faulty].tolist(), hints, strict=True):
-            if set_index not in self._fault_writes:
-                length = max(_QUEUE_LENGTH // int(self._is_faulty.sum()), 16)
-                self._fault_writes[set_index] = deque(maxlen=length)
-            self._fault_writes[set_index].append(hint)
-
-
-def _select_ranges(records: RecordArray, *kinds: RecordKind) -> Int64Array:
-    is_selected = np.logical_or.reduce([records["kind"] == kind.value for kind in kinds])
-    return np.column_stack((records["address"][is_selected], records["count"][is_selected]))
+    def _add_fault_writes(self, events: EventArray) -> None:
+        assert self._placement is not None
+        set_indexes = self._placement.get_set_indexes(events["address"]).tolist()
+        for set_index, hint in zip(set_indexes, list_ranges(events), strict=True):
+            writes = self._fault_writes.get(set_index)
+            if writes and writes.stage < RecoveryStage.HEALING:
+                writes.ranges.append(hint)
 
 
-def _list_hints(ranges: Int64Array) -> Iterator[Hint]:
-    return zip(ranges[:, 0].tolist(), ranges[:, 1].tolist(), strict=True)
+def list_ranges(rows: EventArray | requests.RequestArray) -> list[Hint]:
+    return list(zip(rows["address"].tolist(), rows["count"].tolist(), strict=True))

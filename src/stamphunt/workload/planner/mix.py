@@ -4,21 +4,27 @@ from dataclasses import dataclass
 
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import WorkloadSettings
+from stamphunt.workload import requests
 
 # Of the aimed reads. A read before an overwrite is the last chance to see the previous content,
 # whatever damaged it. See journal/aimed-reads.md.
 _READ_BEFORE_WRITE_SHARE = 0.85
 _MIN_OVERWRITTEN_SHARE = 0.02
+# Probes with a peer need a common time, and each costs a message and a wake-up.
+_PEER_PROBE_SHARE = 0.45  # of the probes' block writes
+_MAX_PEER_PROBE_WRITES_PER_SECOND = 50  # per host
 
 
 @dataclass(frozen=True)
 class RequestMix:
-    """An arrival is a write, with or without a read before it, a hinted read or a random read."""
-
-    write_probability: float
-    hint_probability: float
+    probabilities: dict[int, float]  # of an arrival, by pattern
     read_before_write_fraction: float  # of the writes: those to the most frequent addresses
     arrivals_per_second: float  # of all clients; 0 is unthrottled
+
+    @property
+    def write_probability(self) -> float:
+        """The probability of a write that is not a probe."""
+        return self.probabilities[requests.WRITE] + self.probabilities[requests.READ_THEN_WRITE]
 
 
 def get_spot_check_rate(spec: RunSpec) -> float:
@@ -27,30 +33,44 @@ def get_spot_check_rate(spec: RunSpec) -> float:
 
 
 def compute_lookahead_rate(spec: RunSpec) -> float:
-    """Return the checks per second of one client before its writes.
+    """Return the checks per second of one host before its writes.
 
     They preserve damage at rest, which is lost only on the share of blocks that a run overwrites.
     """
     workload, layout = spec.scenario.workload, spec.layout
     block_write_count = workload.block_writes_per_second * spec.scenario.duration
-    if block_write_count < _MIN_OVERWRITTEN_SHARE * layout.file_count * layout.file_blocks:
+    file_blocks = workload.working_set_size // layout.block_size or layout.file_blocks
+    if block_write_count < _MIN_OVERWRITTEN_SHARE * layout.file_count * file_blocks:
         return 0.0
-    return get_spot_check_rate(spec) * workload.host_count / workload.client_count
+    return get_spot_check_rate(spec)
 
 
 def compute_mix(workload: WorkloadSettings) -> RequestMix:
     """Without writes, `block_writes_per_second` sets the rate of block reads."""
-    writes = 1 - workload.read_fraction
-    aimed_reads = workload.read_fraction * workload.aimed_read_fraction if writes else 0.0
+    reads, writes = workload.read_fraction, 1 - workload.read_fraction
+    aimed_reads = reads * workload.aimed_read_fraction if writes else 0.0
     reads_before_writes = min(writes, _READ_BEFORE_WRITE_SHARE * aimed_reads)
-    arrivals = 1 - reads_before_writes
-    if writes:
-        blocks_per_arrival = writes / arrivals * sum(workload.write_blocks) / 2
-    else:
-        blocks_per_arrival = sum(workload.read_blocks) / 2
+    blocks = (writes * sum(workload.write_blocks) or sum(workload.read_blocks)) / 2
+    probe_fraction = workload.probe_fraction if reads and writes else 0.0
+    probe_blocks = blocks * probe_fraction / (1 - probe_fraction)
+    host_probe_rate = workload.block_writes_per_second * probe_fraction / workload.host_count
+    peer_blocks = 0.0
+    if host_probe_rate:
+        max_share = _MAX_PEER_PROBE_WRITES_PER_SECOND / host_probe_rate
+        peer_blocks = probe_blocks * min(_PEER_PROBE_SHARE, max_share)
+    weights = {
+        requests.READ: reads - aimed_reads,
+        requests.AIMED_READ: aimed_reads - reads_before_writes,
+        requests.WRITE: writes - reads_before_writes,
+        requests.READ_THEN_WRITE: reads_before_writes,
+        requests.LOCAL_PROBE: (probe_blocks - peer_blocks) / 2,
+        requests.CLIENT_PROBE: peer_blocks / 4,
+        requests.HOST_PROBE: peer_blocks / 4,
+        requests.RACING_PROBE: peer_blocks / 4,  # its peer writes the fourth part
+    }
+    total = sum(weights.values())
     return RequestMix(
-        write_probability=writes / arrivals,
-        hint_probability=(aimed_reads - reads_before_writes) / arrivals,
+        probabilities={pattern: weight / total for pattern, weight in weights.items()},
         read_before_write_fraction=reads_before_writes / writes if writes else 0.0,
-        arrivals_per_second=workload.block_writes_per_second / blocks_per_arrival,
+        arrivals_per_second=workload.block_writes_per_second * total / (blocks + probe_blocks),
     )

@@ -24,6 +24,7 @@ from stamphunt.model.timeline import FaultView
 from stamphunt.runtime.context import NodeContext
 from stamphunt.targets.control import TargetControl
 from stamphunt.transport.method import RpcError
+from stamphunt.workload.late_writes import wait_for_late_writes
 from stamphunt.workload.prefill.writer import (
     CLOSE_SESSION,
     OPEN_SESSION,
@@ -54,12 +55,9 @@ async def run_prefill(
     context: NodeContext,
     history: HistoryClient,
     on_progress: Callable[[float], None],
-    faults: FaultView | None = None,
+    faults: FaultView,
 ) -> None:
-    """Write and journal the prefill, or continue an interrupted one.
-
-    With `faults`, a server fault restarts the `late_write_window` of failed writes.
-    """
+    """Write and journal the prefill, or continue an interrupted one."""
     layout, metadata = context.spec.layout, context.metadata
     if layout.prefill_blocks and not await retry_until_available(lambda: metadata.get(_DONE_KEY)):
         await _journal_extents(context, history, RecordKind.PREFILL_INTENT)
@@ -83,7 +81,7 @@ def _get_longest_fault_seconds(context: NodeContext) -> float:
 
 
 class _ExtentScheduler:
-    """Deals extents to the hosts. An extent is named by its first block, in file order."""
+    """Assigns extents to the hosts. An extent is named by its first block, in file order."""
 
     def __init__(self, context: NodeContext, on_progress: Callable[[float], None]) -> None:
         self._context = context
@@ -198,7 +196,7 @@ class _ExtentScheduler:
         raise ConfigurationError(f"the prefill made no progress for {seconds:.0f} s: {cause}")
 
 
-async def _settle_sessions(context: NodeContext, faults: FaultView | None) -> None:
+async def _settle_sessions(context: NodeContext, faults: FaultView) -> None:
     """Return once no prefill write can land any more."""
     entries = await retry_until_available(lambda: context.metadata.get_prefix(_SESSION_PREFIX))
     hosts = {int(key.removeprefix(_SESSION_PREFIX)): int(e.value) for key, e in entries.items()}
@@ -214,7 +212,7 @@ async def _settle_sessions(context: NodeContext, faults: FaultView | None) -> No
                     await asyncio.sleep(_RETRY_DELAY_SECONDS)
             else:
                 logger.warning("waiting late_write_window=%g s for failed prefill writes", window)
-                await _wait_for_window(window, faults)
+                await wait_for_late_writes(faults, hosts[session_id])
         del unsettled[session_id]
 
     try:
@@ -242,17 +240,3 @@ async def _close_session(context: NodeContext, host_index: int, session_id: int)
             if isinstance(error.__cause__, ConnectionRefusedError):
                 return True
         await asyncio.sleep(_RETRY_DELAY_SECONDS)
-
-
-async def _wait_for_window(window: float, faults: FaultView | None) -> None:
-    await asyncio.sleep(window)
-    while faults is not None:
-        await faults.refresh()
-        now = faults.get_time()
-        if all(
-            event.end_seconds is not None and event.end_seconds + window <= now
-            for event in faults.get_events()
-            if event.role in ("server", "metadata") or event.action == "partition"
-        ):
-            return
-        await asyncio.sleep(1.0)

@@ -14,7 +14,8 @@ import time
 from collections.abc import Collection
 from typing import NamedTuple
 
-from stamphunt.model.arrays import RecordArray
+import numpy as np
+
 from stamphunt.model.content import PREFILL_STAMP, ZEROS
 from stamphunt.model.layout import BLOCK_MASK
 from stamphunt.model.placement import Placement
@@ -31,13 +32,14 @@ from stamphunt.workload.messages import (
     QUARANTINE,
     QUARANTINE_LEASE_SECONDS,
     CheckRequest,
-    Hint,
+    FaultState,
     QuarantineUpdate,
-    RelayControl,
 )
 from stamphunt.workload.planner.fault_policy import get_steering_limit
 from stamphunt.workload.planner.hints import HintQueue
-from stamphunt.workload.planner.mix import get_spot_check_rate
+from stamphunt.workload.planner.mix import compute_lookahead_rate, get_spot_check_rate
+from stamphunt.workload.requests import READ_THEN_WRITE, WRITE, RequestArray
+from stamphunt.workload.spool.layout import EventArray
 from stamphunt.workload.spot_check.batcher import Batcher
 from stamphunt.workload.spot_check.replica_reads import (
     ContentsByServer,
@@ -45,6 +47,7 @@ from stamphunt.workload.spot_check.replica_reads import (
     ReplicaReads,
 )
 from stamphunt.workload.spot_check.routing import compute_next_hops
+from stamphunt.workload.spot_check.token_bucket import TokenBucket
 
 logger = logging.getLogger(__name__)
 
@@ -75,26 +78,6 @@ class _Check(NamedTuple):
     started_at: float
 
 
-class TokenBucket:
-    def __init__(self, rate: float, capacity: float) -> None:
-        self._rate = rate
-        self._capacity = self._tokens = capacity
-        self._updated_at = time.monotonic()
-
-    def has_tokens(self) -> bool:
-        now = time.monotonic()
-        self._tokens = min(self._tokens + (now - self._updated_at) * self._rate, self._capacity)
-        self._updated_at = now
-        return self._tokens >= 1
-
-    def take_tokens(self, count: float = 1) -> bool:
-        """Succeed if there is one token. The rest of `count` may be borrowed."""
-        if not self.has_tokens():
-            return False
-        self._tokens -= count
-        return True
-
-
 class SpotChecker:
     def __init__(self, context: NodeContext, hints: HintQueue) -> None:
         spec, workload = context.spec, context.spec.scenario.workload
@@ -108,7 +91,8 @@ class SpotChecker:
         self._max_quarantined_count = max(MAX_QUARANTINED_BLOCKS // workload.host_count, 16)
         burst = max(rate / 4, 1) if rate else 0
         self._is_enabled = rate > 0
-        # Clients limit their upcoming writes themselves.
+        lookahead_rate = compute_lookahead_rate(spec)
+        self._upcoming_samples = TokenBucket(lookahead_rate, lookahead_rate and 2 * burst)
         self._samples = TokenBucket(rate, burst)  # of this host's acknowledged writes
         self._checks_after = TokenBucket(rate, burst)  # of the writes that this relay owns
         self._checks_before = TokenBucket(rate, rate)  # they arrive in batches
@@ -132,48 +116,56 @@ class SpotChecker:
         self.delay_seconds = 0.0
         context.network.register(FORWARD_CHECKS, self._receive_checks)
 
-    def apply_control(self, control: RelayControl, placement: Placement) -> None:
+    def set_faults(self, faults: FaultState, placement: Placement) -> None:
         if placement is not self._placement:
             self._placement = placement
             self._next_hops = compute_next_hops(
                 placement, self._server_count, self._host_index, self._host_count
             )
-        self._faulty_servers = control.faulty_servers
-        self._healing_servers = control.healing_servers
+        self._faulty_servers = faults.faulty_servers
+        self._healing_servers = faults.healing_servers
 
     def list_peers(self) -> set[str]:
-        """Return the processes that the checks call. They are known after `apply_control`."""
+        """Return the processes that the checks call. They are known after `set_faults`."""
         names: set[str] = set()
         if self._is_enabled and self._placement is not None:
             for hop, servers in zip(self._next_hops, self._placement.replica_sets, strict=True):
                 if hop == self._host_index:
-                    names.update(ProcessKind.SCANNER.get_name(server) for server in servers)
+                    names.update(map(ProcessKind.SCANNER.get_name, self._select_readable(servers)))
                 else:
                     names.add(ProcessKind.RELAY.get_name(hop))
         return names
 
-    def add_upcoming_writes(self, writes: list[Hint]) -> None:
-        if self._placement is not None:
-            for address, block_count in writes:
-                self._route_check(address, self._limit_range(address, block_count), None)
-
-    def observe_records(self, records: RecordArray) -> None:
-        """Check the acknowledged writes. A rare one lasts until an audit, and needs no check."""
-        if self._placement is None or not self._samples.has_tokens():
+    def add_upcoming_requests(self, upcoming: RequestArray) -> None:
+        """Check the ranges that are about to be overwritten."""
+        if self._placement is None or not self._upcoming_samples.has_tokens():
             return
-        for index in (records["kind"] == RecordKind.WRITE_ACKNOWLEDGED.value).nonzero()[0]:
-            address, _, stamp, _, count, _, is_rare = records.item(index)
-            if is_rare:
-                continue
-            count = self._limit_range(address, count)
-            if not self._samples.take_tokens(self._get_cost(count)):
+        is_write = (upcoming["pattern"] == WRITE) | (upcoming["pattern"] == READ_THEN_WRITE)
+        for request in upcoming.compress(is_write):
+            if not self._sample_range(self._upcoming_samples, request, None):
                 return
-            self._route_check(address, count, stamp)
+
+    def observe_events(self, events: EventArray) -> None:
+        """Check the acknowledged writes. A rare one lasts until an audit, and needs no check."""
+        if not len(events) or self._placement is None or not self._samples.has_tokens():
+            return
+        is_checked = (events["kind"] == RecordKind.WRITE_ACKNOWLEDGED.value) & ~events["is_rare"]
+        for index in is_checked.nonzero()[0]:
+            event = events[index]
+            if not self._sample_range(self._samples, event, int(event["operation"])):
+                return
 
     def close(self) -> None:
         self._forwarder.close()
         self._reads.close()
         self._tasks.cancel_tasks()
+
+    def _sample_range(self, tokens: TokenBucket, row: np.void, stamp: int | None) -> bool:
+        address = int(row["address"])
+        block_count = self._limit_range(address, int(row["count"]))
+        if has_tokens := tokens.take_tokens(self._get_cost(block_count)):
+            self._route_check(address, block_count, stamp)
+        return has_tokens
 
     def _limit_range(self, address: int, block_count: int) -> int:
         assert self._placement is not None
@@ -319,7 +311,12 @@ class SpotChecker:
 
     def _get_servers(self, address: int, excluded: Collection[int] = ()) -> list[int]:
         assert self._placement is not None
-        return [server for server in self._placement.get_servers(address) if server not in excluded]
+        servers = self._select_readable(self._placement.get_servers(address))
+        return [server for server in servers if server not in excluded]
+
+    def _select_readable(self, servers: list[int]) -> list[int]:
+        """A server that joined during the run has no scanner of its own."""
+        return [server for server in servers if server < self._server_count]
 
 
 def _is_suspect(found: ContentsByServer) -> bool:

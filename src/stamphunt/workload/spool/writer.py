@@ -1,0 +1,108 @@
+"""A client's handle on its spool."""
+
+import logging
+from pathlib import Path
+
+import numpy as np
+
+from stamphunt.judge.ordering.machine_clock import read_raw_time
+from stamphunt.model.arrays import ByteArray, Int64Array
+from stamphunt.model.content import make_stamp
+from stamphunt.model.records import RecordKind
+from stamphunt.model.run import RunSpec
+from stamphunt.model.scenario import MIB
+from stamphunt.runtime.disk import replace_file
+from stamphunt.workload.spool import client_kernels, layout
+from stamphunt.workload.spool.file import SpoolFile, get_payload_path
+
+logger = logging.getLogger(__name__)
+
+_MAX_UNCONFIRMED_PAYLOAD_BYTES = MIB
+_MAX_BATCH_CALLS = 2048
+
+
+class SpoolWriter:
+    """Invariant: the event ring has space for every event that has been reserved."""
+
+    def __init__(self, spec: RunSpec, directory: Path, writer: int) -> None:
+        self.writer = writer
+        self._directory = directory
+        self._file = SpoolFile.create_for_client(spec, directory, writer)
+        self._arrays = self._file.arrays
+        self.header = self._arrays.header
+        self._cursor = client_kernels.create_cursor(self._arrays)
+        self._max_calls = min(len(self._arrays.slots), _MAX_BATCH_CALLS)
+        self._table = np.zeros((client_kernels.FIELD_COUNT, self._max_calls + 1), np.int64)
+        self._unreserved_count = len(self._arrays.events)
+        self._payload_bytes = 0
+        self._last_payload_index = 0  # the event that owns the last payload has at least this index
+
+    def count_free_events(self) -> int:
+        confirmed_count = self.header.item(layout.CONFIRMED_EVENT_COUNT)
+        if self._payload_bytes > _MAX_UNCONFIRMED_PAYLOAD_BYTES:
+            if confirmed_count <= self._last_payload_index:
+                return 0
+            self._payload_bytes = 0
+        return self._unreserved_count - self.header.item(layout.EVENT_COUNT) + confirmed_count
+
+    def reserve_events(self, event_count: int) -> None:
+        """A negative `event_count` ends a reservation."""
+        self._unreserved_count -= event_count
+
+    def start_calls(
+        self, now: int, due_by: int, max_calls: int, max_blocks: int
+    ) -> tuple[Int64Array | None, int, int]:
+        """Like `client_kernels.start_calls`, with the call table in place of the count."""
+        max_calls = min(max_calls, self._max_calls)
+        count, peer_due_at, next_due_at = client_kernels.start_calls(
+            self._arrays, self._cursor, now, due_by, max_calls, max_blocks, self._table
+        )
+        return self._table[:, : count + 1].copy() if count else None, peer_due_at, next_due_at
+
+    def record_outcomes(
+        self,
+        table: Int64Array,
+        columns: Int64Array,
+        statuses: ByteArray,
+        contents: Int64Array,
+        is_late: bool,
+        now: int,
+    ) -> bool:
+        """Return whether a write's outcome is unknown."""
+        return client_kernels.record_outcomes(
+            self._arrays, self._cursor, table, columns, statuses, contents, is_late, now
+        )
+
+    def record_timeouts(self, table: Int64Array) -> None:
+        client_kernels.record_timeouts(self._arrays, self._cursor, table, read_raw_time())
+
+    def record_event(
+        self, kind: RecordKind, sequence: int, issued_at: int, blocks: range, content: int = 0
+    ) -> None:
+        """Record something that ends no call."""
+        call = layout.CallDetails(sequence, issued_at, issued_at, read_raw_time(), False, True)
+        client_kernels.record_event(
+            self._arrays, call, kind.value, blocks.start, blocks.stop, content
+        )
+
+    def save_payload(self, sequence: int, address: int, data: bytes) -> None:
+        """Call it before the read's outcome is recorded."""
+        path = get_payload_path(self._directory, make_stamp(self.writer, sequence), address)
+        self._payload_bytes += len(data)
+        self._last_payload_index = self.header.item(layout.EVENT_COUNT)
+        try:
+            replace_file(path, data, durable=False)
+        except OSError as error:
+            logger.error("the read is recorded without its invalid bytes: %s", error)
+
+    def void_sequences(self, last_sequence: int) -> None:
+        """Start no further call up to `last_sequence`, because a store may fence them together."""
+        fenced = client_kernels.FENCED_SEQUENCE
+        self._cursor[fenced] = max(self._cursor[fenced], last_sequence)
+
+    def set_cpu_bound(self, is_cpu_bound: bool) -> None:
+        self.header[layout.IS_CPU_BOUND] = is_cpu_bound
+
+    def close(self) -> None:
+        """The relay then takes the spool over, so nothing may be recorded afterwards."""
+        self._file.close()
