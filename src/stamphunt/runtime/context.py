@@ -27,6 +27,7 @@ class NodeContext:
     metadata: MetadataStore  # private to the run; each package uses its own key prefix
     disk: Disk  # the node's data directory, shared by its processes and subject to faults
     machine_directory: Path  # the machine's directory that faults never touch
+    is_verify: bool = False  # the run only audits again, so the store must not change its data
     metrics: Metrics = field(default_factory=Metrics)
 
 
