@@ -28,7 +28,7 @@ from stamphunt.judge.protocol import (
     JudgeUnavailableError,
     ShardStatus,
 )
-from stamphunt.judge.results import BlockStates, Note, Violation
+from stamphunt.judge.results import BlockStates, Note
 from stamphunt.judge.scheduler import QueryScheduler
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.explanation import BlockExplanation
@@ -147,7 +147,7 @@ class JudgeService:
             for event in state.events.read_batch(near_position):
                 if event.position > near_position:
                     break
-                if isinstance(event, Violation) and event.address == address:
+                if not isinstance(event, Note) and event.address == address:
                     log_position = event.log_position if event.log_position >= 0 else log_position
             finder = OperationFinder(state.create_reader(state.log_position))
             return await finder.find_evidence(address, stamps, log_position)

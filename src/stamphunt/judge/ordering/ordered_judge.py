@@ -10,7 +10,7 @@ from stamphunt.judge.operation_index.log_reader import LogReader
 from stamphunt.judge.ordering import slow_path
 from stamphunt.judge.ordering.sorting import OrderedRecords
 from stamphunt.judge.ordering.stage import OrderingStage
-from stamphunt.judge.results import Event, JudgeCounts, Violation
+from stamphunt.judge.results import Event, JudgeCounts, Note, Violation
 from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.model.records import RecordKind
 
@@ -81,7 +81,7 @@ class OrderedJudge:
         started_at = time.monotonic()
         events = self.judge.apply(ordered.records, ordered.positions)
         for event in events:
-            if isinstance(event, Violation):
+            if not isinstance(event, Note):
                 slow_path.annotate_violation(event, ordered)
         is_slow = time.monotonic() - started_at > self._slice_seconds
         size = self._slice_blocks // 2 if is_slow else self._slice_blocks * 5 // 4

@@ -14,7 +14,7 @@ from stamphunt.judge.operation_index.keys import PAGE_RECORDS
 from stamphunt.judge.operation_index.log_reader import LogReader, expand_blocks
 from stamphunt.judge.ordering import hash_table, sorting
 from stamphunt.judge.ordering.stage_state import EVENT_DTYPE, WRITER_DTYPE
-from stamphunt.judge.results import Violation
+from stamphunt.judge.results import ContentChange, Violation
 from stamphunt.model.arrays import BoolArray, Int64Array, RecordArray
 from stamphunt.model.content import PREFILL_STAMP, SECTOR_SIZE, SEQUENCE_BITS
 from stamphunt.model.records import FLAG_HAS_PAYLOAD, RECORD_DTYPE, RecordKind
@@ -31,7 +31,9 @@ class LateResult(NamedTuple):
     overwritten: list[tuple[int, int]]  # (address, stamp) of versions that are no longer legal
 
 
-def annotate_violation(violation: Violation, ordered: sorting.OrderedRecords) -> None:
+def annotate_violation(
+    violation: Violation | ContentChange, ordered: sorting.OrderedRecords
+) -> None:
     """Add what the judge does not know about the record of `ordered` that completes the proof."""
     index = int(ordered.positions.searchsorted(violation.position))
     violation.log_position = int(ordered.log_positions[index])
