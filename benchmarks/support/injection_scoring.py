@@ -1,5 +1,6 @@
 """Scores the findings of a finished run of the reference store against its injections."""
 
+import asyncio
 import base64
 import hashlib
 import subprocess
@@ -12,8 +13,11 @@ import numpy as np
 from benchmarks.support.read_oracle import replay_history
 from benchmarks.support.scenarios import read_json_lines
 from stamphunt.archive.saved_shard import open_saved_run
+from stamphunt.filestore.membership import MembershipTable
 from stamphunt.filestore.topology import GroupTopology, get_server_name
+from stamphunt.metadata.sqlite import SqliteStore
 from stamphunt.model.layout import make_address, split_address
+from stamphunt.model.output_files import METADATA_FILE
 from stamphunt.model.records import RecordKind
 from stamphunt.model.run import RunSpec
 from stamphunt.stamp.blocks import identify_bytes
@@ -78,7 +82,8 @@ class _Replicas:
         self.layout = spec.layout
         self._directory = directory
         self._topology = GroupTopology(spec)
-        self._groups = self._topology.compute_groups()
+        table = MembershipTable(SqliteStore(directory / METADATA_FILE), self._topology)
+        self._groups = [item.servers for item in asyncio.run(table.load_memberships())]
 
     def get_address(self, entry):
         return make_address(int(entry["file"].rpartition("/f")[2]), entry["block"])

@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import itertools
 import json
 from random import Random
 
@@ -28,6 +29,7 @@ EFFECTS = {
     "late_write": (0.03, True, False),
     "reverse_heal": (0.3, True, False),
     "dropped_overwrite": (0.2, True, False),
+    "lost_move": (0.3, None, True),
 }
 
 
@@ -43,7 +45,13 @@ async def wait_for_writes(load, status, block_count):
 @pytest.mark.parametrize("bug", DEFAULT_PROBABILITIES)
 async def test_bug_affects_only_logged_blocks(tmp_path, bug):
     probability, is_nonlinearizable, is_divergent = EFFECTS[bug]
-    async with StoreCluster(tmp_path, file_size=8 << 20, bugs={bug: probability}) as cluster:
+    async with StoreCluster(
+        tmp_path,
+        file_size=8 << 20,
+        bugs={bug: probability},
+        spare_server_count=1,
+        move_rate=4 << 20,
+    ) as cluster:
         load = RecordedLoad(cluster, Random(1))
         async with load.run():
             with cluster.fill_disk("server-0"):
@@ -52,7 +60,11 @@ async def test_bug_affects_only_logged_blocks(tmp_path, bug):
             with cluster.stop("server-1"):
                 await wait_for_writes(load, BlockStatus.OK, 1500)
             await cluster.wait_for_in_sync(lambda in_sync: len(in_sync) == 3)
-            await wait_until(lambda: len(read_injections(tmp_path)) >= 50)
+            for server_index in itertools.cycle([2, 3]):
+                await cluster.target.run_command("replace_server", server_index)
+                await cluster.wait_for_moves()
+                if len(read_injections(tmp_path)) >= 50:
+                    break
         await asyncio.sleep(1)  # stale copies and write-back buffers expire
         await load.read_all_blocks()
         await asyncio.sleep(1)

@@ -38,7 +38,9 @@ async def collect_statuses(latencies):
         return [Result(operation.id, Status.OK) for operation in operations]
 
     spec, session = SimpleNamespace(layout=SimpleNamespace(block_size=512)), Session()
-    route = _GroupRoute(SimpleNamespace(network=None, spec=spec), [0], AdaptiveTimeout(1e9))
+    context = SimpleNamespace(network=None, metadata=None, spec=spec)
+    topology = SimpleNamespace(initial_groups=[[0]])
+    route = _GroupRoute(context, topology, 0, AdaptiveTimeout(1e9))
     route._send_batch, operation_count = send_batch, len(latencies) + 1
     queue_operation()
     task = asyncio.create_task(route.run())

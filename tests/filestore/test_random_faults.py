@@ -43,6 +43,14 @@ async def inject_faults(cluster, random, busy_names, wipeable_name):
         busy_names.remove(name)
 
 
+async def run_commands(cluster, random):
+    names = cluster.target.get_command_names(cluster.spec.scenario)
+    for _ in range(FAULT_COUNT):
+        await asyncio.sleep(random.random() * 1.5)
+        server_index = random.randrange(len(cluster.servers))
+        await cluster.target.run_command(random.choice(names), server_index)
+
+
 @pytest.mark.parametrize("seed", range(int(os.environ.get("STAMPHUNT_SEEDS", "2"))))
 async def test_store_is_linearizable_and_converges(tmp_path, seed):
     random = Random(seed)
@@ -54,6 +62,9 @@ async def test_store_is_linearizable_and_converges(tmp_path, seed):
         file_size=1024 * block_size,
         volatile=seed % 2 == 0,
         use_proxies=True,
+        spare_server_count=1,
+        move_rate=512 * block_size,
+        max_dirty_extents=random.choice([None, 20]),
     ) as cluster:
         load = RecordedLoad(cluster, random)
         busy_names = set()
@@ -63,10 +74,12 @@ async def test_store_is_linearizable_and_converges(tmp_path, seed):
                 *(
                     inject_faults(cluster, Random(seed * 2 + i), busy_names, "server-1")
                     for i in (0, 1)
-                )
+                ),
+                run_commands(cluster, Random(seed)),
             )
             with cluster.stop(*cluster.servers):
                 pass
+        await cluster.wait_for_moves()
         contents = await load.read_all_blocks()
         assert load.find_nonlinearizable_blocks() == set()
         await wait_until(lambda: not load.find_divergent_blocks(contents))

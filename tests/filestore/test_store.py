@@ -131,3 +131,28 @@ async def test_fence_survives_restarts_and_a_wipe(tmp_path, is_session_fence):
         assert await cluster.read_until_successful(session, 0, 1) == OLD
         if not is_session_fence:
             await cluster.write_until_acknowledged(session, 0, NEW, sequence=8)
+
+
+async def test_data_and_fences_survive_the_replacement_of_every_server(tmp_path):
+    async with StoreCluster(tmp_path, spare_server_count=3, volatile=True) as cluster:
+        target = cluster.target
+        session = await target.open_session(0, 2)
+        await cluster.write_until_acknowledged(session, 0, OLD)
+        await wait_until(lambda: session.fence_write(0, 1, sequence=7))
+        for server_index in 3, 4, 5:
+            assert await target.run_command("add_server", server_index)
+        assert not await target.run_command("add_server", 0)
+        for server_index in 0, 1, 2:
+            assert await target.run_command("remove_server", server_index)
+        await cluster.wait_for_moves()
+        assert sorted(cluster.placement.get_servers(0)) == [3, 4, 5]
+        await wait_until(lambda: not any(cluster.get_replica_path(0, 0).read_bytes()))
+        with cluster.stop(*cluster.servers):
+            pass
+        assert await cluster.read_until_successful(session, 0, 1) == OLD
+        await cluster.write_until_acknowledged(session, 1, NEW, sequence=8)
+        assert (await cluster.execute(session, 0, 1, NEW, 7)).statuses[0] == BlockStatus.UNKNOWN
+        await wait_until(lambda: target.is_healed([3, 4, 5]))
+        assert cluster.read_replicas(0) == [OLD] * 3
+        with cluster.stop(f"server-{await target.get_primary([3, 4, 5])}"):
+            assert await target.is_healed([3, 4, 5]) is False

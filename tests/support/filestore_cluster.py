@@ -12,7 +12,9 @@ import numpy as np
 import uvloop
 from msgspec import structs
 
-from stamphunt.filestore.membership import load_membership
+from stamphunt.filestore.membership import MembershipTable
+from stamphunt.filestore.plan_store import PlanStore
+from stamphunt.filestore.topology import GroupTopology
 from stamphunt.model.layout import split_address
 from stamphunt.model.run import Endpoint
 from stamphunt.model.scenario import KIB, Scenario, TargetSettings, WorkloadSettings
@@ -70,7 +72,7 @@ class StoreCluster:
         self.directory = directory
         self.servers = ReferenceTarget.get_server_names(scenario)
         contract = ReferenceTarget.get_contract(scenario)
-        self.spec = create_spec(self.servers + GATEWAYS, scenario, contract, server_count)
+        self.spec = create_spec(self.servers + GATEWAYS, scenario, contract, len(self.servers))
         self.layout = self.spec.layout
         self.processes = {}
         self._volatile = volatile
@@ -165,7 +167,20 @@ class StoreCluster:
             self._stalled_links -= links
 
     async def get_memberships(self):
-        return [await load_membership(self.context.metadata, i) for i in range(len(self.servers))]
+        table = MembershipTable(self.context.metadata, GroupTopology(self.spec))
+        return await table.load_memberships()
+
+    async def wait_for_moves(self):
+        """Wait until every group is on its planned servers, and update `placement`."""
+        plans = PlanStore(self.context, GroupTopology(self.spec))
+        await plans._load_plan()
+
+        async def check_groups():
+            groups = zip(await self.get_memberships(), plans.plan.groups, strict=True)
+            return all(set(m.list_participants()) == set(planned) for m, planned in groups)
+
+        await wait_until(check_groups)
+        self.placement = await self.target.get_placement()
 
     async def wait_for_in_sync(self, predicate):
         """Wait until `predicate` holds for every group's in-sync set."""

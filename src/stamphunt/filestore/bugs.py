@@ -13,6 +13,7 @@ BugName = Literal[
     "late_write",
     "reverse_heal",
     "dropped_overwrite",
+    "lost_move",
 ]
 
 # Per eligible block. Each gives a few dozen injections in the default scenario.
@@ -27,4 +28,5 @@ DEFAULT_PROBABILITIES: dict[str, float] = {
     "late_write": 0.008,
     "reverse_heal": 0.03,
     "dropped_overwrite": 0.03,
+    "lost_move": 0.3,
 }

@@ -3,6 +3,8 @@
 import errno
 import os
 from collections.abc import Iterable, Iterator
+from contextlib import closing
+from pathlib import Path
 
 import numpy as np
 
@@ -10,35 +12,31 @@ from stamphunt.filestore.messages import Extent, Write
 from stamphunt.filestore.topology import GroupTopology
 from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT, make_address
 from stamphunt.runtime.disk import Disk, File
+from stamphunt.runtime.undo_data import find_data_ranges
 
 FILES_DIRECTORY = "files"
 NO_SPACE_ERRORS = errno.ENOSPC, errno.EDQUOT
 
 
 class DataFiles:
-    def __init__(self, disk: Disk, topology: GroupTopology, group_indexes: list[int]) -> None:
+    def __init__(self, disk: Disk, topology: GroupTopology) -> None:
         self._disk = disk
         self._topology = topology
         self._layout = topology.layout
         self._root = disk.directory / FILES_DIRECTORY
         self._files: dict[int, File] = {}
         self._unsynced_files: set[File] = set()
-        self._file_indexes = [
-            file_index
-            for file_index in range(self._layout.file_count + 1)
-            if any(topology.has_chunk_of_file(group, file_index) for group in group_indexes)
-        ]
         self.block_size = self._layout.block_size
+        self.differing_block_count = 0  # found by `select_differences`
 
-    def create_files(self) -> None:
-        """Durably create each file of which the server holds a chunk, at its full size."""
+    def create_files(self, group_indexes: list[int]) -> None:
+        """Durably create each file that has a chunk in the groups, at full size. Thread-safe."""
         directory = self._root / self._layout.directory
         self._disk.create_directory(directory)
-        for file_index in self._file_indexes:
-            file = self._get_file(file_index, create=True)
-            file.truncate(self._layout.file_size)
-        for file in self._files.values():
-            file.sync()
+        for file_index in set().union(*map(self._topology.list_file_indexes, group_indexes)):
+            with closing(self._disk.open_file(self._get_path(file_index), create=True)) as file:
+                file.truncate(self._layout.file_size)
+                file.sync()
         for path in directory, self._root, self._disk.directory:
             self._disk.sync_directory(path)
 
@@ -75,21 +73,35 @@ class DataFiles:
         """Reserve the extents, and return the indexes of those for which there is no space."""
         return [index for index, extent in enumerate(extents) if not self.reserve_blocks(*extent)]
 
-    def select_differences(self, writes: Iterable[Write]) -> Iterator[Write]:
-        """Yield the runs of blocks that differ from the stored ones."""
+    def free_blocks(self, address: int, block_count: int) -> None:
+        """Turn an extent into a hole, unless the disk is too full to record that."""
+        file = self._get_file(address >> FILE_SHIFT)
+        self._unsynced_files.add(file)
+        try:
+            file.punch_hole((address & BLOCK_MASK) * self.block_size, block_count * self.block_size)
+        except OSError as error:
+            if error.errno not in NO_SPACE_ERRORS:
+                raise
+
+    def select_differences(self, writes: Iterable[Write]) -> list[Write]:
+        """Return the runs of blocks that differ from the stored ones."""
         size = self.block_size
+        differences = []
         for address, data in writes:
             stored = self.read_blocks(address, len(data) // size)
             if stored == data:
                 continue
             if len(data) == size:
-                yield address, data
+                differences.append((address, data))
                 continue
             words = np.frombuffer(stored, np.uint64) != np.frombuffer(data, np.uint64)
             differs = words.reshape(-1, size // 8).any(axis=1)
             edges = np.flatnonzero(np.diff(differs, prepend=False, append=False)).tolist()
             for start, end in zip(edges[::2], edges[1::2], strict=True):
-                yield address + start, data[start * size : end * size]
+                differences.append((address + start, data[start * size : end * size]))
+        for _, data in differences:
+            self.differing_block_count += len(data) // size
+        return differences
 
     def take_unsynced_files(self) -> set[File]:
         files, self._unsynced_files = self._unsynced_files, set()
@@ -98,7 +110,7 @@ class DataFiles:
     def list_extents(self, group_index: int) -> list[Extent]:
         """Return the group's extents that are not holes, as of the last sync. Thread-safe."""
         extents: list[Extent] = []
-        for file_index in self._file_indexes:
+        for file_index in self._topology.list_file_indexes(group_index):
             for start, end in self._find_data(file_index):
                 first, last = start // self.block_size, (end - 1) // self.block_size
                 pieces = self._topology.split_extent(
@@ -113,24 +125,17 @@ class DataFiles:
         while self._files:
             self._files.popitem()[1].close()
 
-    def _find_data(self, file_index: int) -> Iterator[tuple[int, int]]:
-        with (self._root / self._layout.get_path(file_index)).open("rb", buffering=0) as stream:
-            end = 0
-            while True:
-                try:
-                    start = stream.seek(end, os.SEEK_DATA)
-                except OSError as error:
-                    if error.errno == errno.ENXIO:
-                        return
-                    raise
-                end = stream.seek(start, os.SEEK_HOLE)
-                yield start, end
+    def _find_data(self, file_index: int) -> list[tuple[int, int]]:
+        with self._get_path(file_index).open("rb", buffering=0) as stream:
+            return list(find_data_ranges(stream.fileno(), 0, self._layout.file_size))
 
-    def _get_file(self, file_index: int, create: bool = False) -> File:
+    def _get_path(self, file_index: int) -> Path:
+        return self._root / self._layout.get_path(file_index)
+
+    def _get_file(self, file_index: int) -> File:
         file = self._files.get(file_index)
         if file is None:
-            path = self._root / self._layout.get_path(file_index)
-            file = self._files[file_index] = self._disk.open_file(path, create)
+            file = self._files[file_index] = self._disk.open_file(self._get_path(file_index))
             # Readahead would fill the page cache with holes, and make small writes slower.
             os.posix_fadvise(file.descriptor, 0, 0, os.POSIX_FADV_RANDOM)
         return file

@@ -1,6 +1,8 @@
 """A primary's view of one sealed follower."""
 
 import asyncio
+import math
+import time
 from collections import deque
 from collections.abc import Iterable
 from typing import Any
@@ -8,10 +10,11 @@ from typing import Any
 from stamphunt.filestore.data_files import DataFiles
 from stamphunt.filestore.failure_detector import FailureDetector
 from stamphunt.filestore.messages import MAX_PAYLOAD_BYTES, PING, Extent, SealReply, Write
-from stamphunt.filestore.replica_state import merge_extents
+from stamphunt.filestore.replica_state import merge_extents, merge_fences
 from stamphunt.transport.connection import Connection
 from stamphunt.transport.method import Method, Request, Response
 
+_END_ADDRESS = (1 << 63) - 1
 _PING_DELAY_SECONDS = 0.1
 _DISK_TIMEOUT_SECONDS = 30.0  # for a follower that answers pings but not the call
 
@@ -23,37 +26,72 @@ class Follower:
     """
 
     def __init__(
-        self, index: int, connection: Connection, seal: SealReply, detector: FailureDetector
+        self,
+        index: int,
+        connection: Connection,
+        seal: SealReply,
+        detector: FailureDetector,
+        move_rate: int | None,
     ) -> None:
+        """`move_rate` limits the copied bytes per second. It is set for a move's destination."""
         self._detector = detector
         self._extents: deque[Extent] | None = None  # to copy; None while they are being listed
+        self._next_copy_time = 0.0
+        self._has_fences = False
         self._watcher: asyncio.Task[None] | None = None
         self.index = index
         self.connection = connection
         self.seal = seal
+        self.move_rate = move_rate
         self.is_attached = False  # it receives every round
-        self.has_fences = False
         self.has_changed = asyncio.Event()  # it was lost, or its extents must be listed
 
     @property
-    def has_copies(self) -> bool:
-        return bool(self._extents) or not self.has_fences
-
-    @property
     def is_caught_up(self) -> bool:
-        return self._extents is not None and not self.has_copies
+        return self._has_fences and self._extents is not None and not self._extents
+
+    def attach(self) -> None:
+        self.is_attached = True
+
+    def get_copy_time(self) -> float:
+        """Return the monotonic time at which it needs a round in order to catch up."""
+        return self._next_copy_time if self._extents or not self._has_fences else math.inf
+
+    def get_move_cursor(self) -> int | None:
+        """Return the address below which a move has copied everything, or None without a move."""
+        if self.move_rate is None:
+            return None
+        if self._extents is None:
+            return 0
+        return next((address for address, _ in self._extents), _END_ADDRESS)
 
     def schedule_copies(self, extents: Iterable[Extent]) -> None:
         self._extents = deque(merge_extents(extents))
 
+    def select_fences(self, stored: dict[int, int], added: dict[int, int]) -> dict[int, int]:
+        """Return the write fences for its next round. The first one includes those `stored`."""
+        if self._has_fences:
+            return added
+        self._has_fences = True
+        fences = stored.copy()
+        merge_fences(fences, added.items())
+        return fences
+
     def read_copies(self, files: DataFiles) -> list[Write]:
         """Return the next round's share of the primary's content."""
+        if not self._extents or (now := time.monotonic()) < self._next_copy_time:
+            return []
         copies = []
-        remaining_blocks = MAX_PAYLOAD_BYTES // files.block_size
-        while self._extents and self._extents[0][1] <= remaining_blocks:
-            address, block_count = self._extents.popleft()
+        size = 0
+        while self._extents:
+            address, block_count = self._extents[0]
+            if size + block_count * files.block_size > MAX_PAYLOAD_BYTES:
+                break
             copies.append((address, files.read_blocks(address, block_count)))
-            remaining_blocks -= block_count
+            size += block_count * files.block_size
+            self._extents.popleft()
+        if self.move_rate:
+            self._next_copy_time = now + size / self.move_rate
         return copies
 
     def call(self, method: Method[Request, Response], request: Request) -> asyncio.Future[Response]:

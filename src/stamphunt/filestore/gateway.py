@@ -8,6 +8,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from stamphunt.filestore.failure_detector import query_server, wait_for_event
+from stamphunt.filestore.membership import Membership, MembershipTable
 from stamphunt.filestore.messages import (
     COMPLETE,
     EXECUTE,
@@ -17,11 +18,14 @@ from stamphunt.filestore.messages import (
     SUBMIT,
     WAIT_UNTIL_CONNECTED,
     Kind,
+    Leader,
+    LocateRequest,
     Result,
     Status,
     StoreOperation,
 )
 from stamphunt.filestore.topology import GroupTopology, get_server_name
+from stamphunt.metadata.store import MetadataUnavailableError
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.latency import AdaptiveTimeout
 from stamphunt.transport.connection import Connection
@@ -35,6 +39,7 @@ _REPLY_TIMEOUT_SECONDS = 30.0
 _RETRY_TIMEOUT_SECONDS = 5.0  # after this, an operation that must be sent again fails instead
 _MIN_LOCATE_SECONDS = 0.05
 _MAX_LOCATE_SECONDS = 0.5
+_RELOAD_INTERVAL_SECONDS = 0.25
 _MAX_BATCH_OPERATIONS = 4096
 _LATENCY_MARGIN = 1.25  # a factor on the mean, for the variation between batches
 _LATENCY_SAMPLE_WEIGHT = 0.25
@@ -51,12 +56,22 @@ class _Entry(NamedTuple):
 class _GroupRoute:
     """The queue of one group. One batch is in flight, so batches grow with the load."""
 
-    def __init__(self, context: NodeContext, members: list[int], timeout: AdaptiveTimeout) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        topology: GroupTopology,
+        group_index: int,
+        timeout: AdaptiveTimeout,
+    ) -> None:
         self._suspicion_timeout = timeout
         self._network = context.network
         self._block_size = context.spec.layout.block_size
-        self._members = members
-        self._epoch, self._primary = 0, members[0]
+        self._memberships = MembershipTable(context.metadata, topology)
+        self._group_index = group_index
+        self._members = topology.initial_groups[group_index]
+        self._reload: asyncio.Task[Membership | None] | None = None
+        self._reload_time = 0.0
+        self._epoch, self._primary = 0, self._members[0]
         self._connection: Connection | None = None
         self._reply: asyncio.Future[list[Result]] | None = None
         self._has_write_error = False
@@ -176,17 +191,22 @@ class _GroupRoute:
 
     async def _locate_primary(self, wait_seconds: float) -> None:
         """Return when a replica knows a later epoch, or after `wait_seconds`."""
-        request = self._members[0], self._epoch, wait_seconds
+        request = LocateRequest(self._group_index, self._epoch, wait_seconds)
         has_new_epoch = asyncio.Event()
 
-        async def query_member(index: int) -> None:
-            leader = await query_server(self._network, index, LOCATE, request)
-            if leader is not None and leader[0] > self._epoch:
-                if leader[1] != self._primary:
+        def observe_leader(leader: Leader) -> None:
+            if leader.epoch > self._epoch:
+                if leader.server_index != self._primary:
                     self._has_write_error |= bool(self._connection and self._connection.is_closed)
                     self._disconnect()
-                self._epoch, self._primary = leader
+                self._epoch, self._primary = leader.epoch, leader.server_index
                 has_new_epoch.set()
+
+        async def query_member(index: int) -> None:
+            if leader := await query_server(self._network, index, LOCATE, request):
+                observe_leader(leader)
+            elif membership := await self._reload_membership():  # the replica may have moved
+                observe_leader(Leader(membership.epoch, membership.primary))
 
         queries = [asyncio.create_task(query_member(index)) for index in self._members]
         try:
@@ -194,6 +214,23 @@ class _GroupRoute:
         finally:
             for query in queries:
                 query.cancel()
+
+    async def _reload_membership(self) -> Membership | None:
+        """Share one query of the metadata store among the callers of a short period."""
+
+        async def load_membership() -> Membership | None:
+            try:
+                membership = await self._memberships.load_membership(self._group_index)
+            except MetadataUnavailableError:
+                return None
+            self._members = membership.list_participants()
+            return membership
+
+        now = time.monotonic()
+        if self._reload is None or (self._reload.done() and now > self._reload_time):
+            self._reload = asyncio.create_task(load_membership())
+            self._reload_time = now + _RELOAD_INTERVAL_SECONDS
+        return await asyncio.shield(self._reload)
 
 
 def _complete_entries(entries: list[_Entry], results: list[Result]) -> list[_Entry]:
@@ -238,8 +275,8 @@ async def _connect_to_servers(context: NodeContext) -> None:
 
 async def run_gateway(context: NodeContext) -> None:
     timeout = AdaptiveTimeout(_SUSPICION_SECONDS / 2, _SUSPICION_SECONDS)
-    groups = GroupTopology(context.spec).compute_groups()
-    routes = [_GroupRoute(context, members, timeout) for members in groups]
+    topology = GroupTopology(context.spec)
+    routes = [_GroupRoute(context, topology, i, timeout) for i in range(topology.group_count)]
 
     def enqueue_operations(operations: list[StoreOperation], session: Connection) -> None:
         deadline = time.monotonic() + _RETRY_TIMEOUT_SECONDS

@@ -9,20 +9,16 @@ from contextlib import suppress
 from msgspec import structs
 
 from stamphunt.filestore.failure_detector import query_server, wait_for_event
-from stamphunt.filestore.membership import load_membership, swap_membership
+from stamphunt.filestore.membership import Membership
 from stamphunt.filestore.messages import (
     PROBE,
-    Extent,
     Leader,
-    Result,
-    Round,
+    LocateRequest,
     SealReply,
-    StoreOperation,
-    Write,
 )
 from stamphunt.filestore.primary import HEARTBEAT_SECONDS, Primary
+from stamphunt.filestore.replica import FollowerReplica
 from stamphunt.filestore.replica_bugs import ReplicaBugs
-from stamphunt.filestore.request_queue import create_retry_results
 from stamphunt.filestore.server_context import ServerContext
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.store import MetadataUnavailableError
@@ -39,36 +35,45 @@ _STAGGER_SECONDS = 0.05
 
 
 class Group:
-    def __init__(self, server: ServerContext, members: list[int]) -> None:
+    def __init__(self, server: ServerContext, group_index: int) -> None:
         self._server = server
         self._storage = server.storage
         self._index = server.node.index
-        self._members = members
-        self._group_index = members[0]
+        self._group_index = group_index
+        self._preferred_primary = self._index
         # None until the epoch has been read. No replica can have been sealed for a later epoch than
         # the metadata store's, so seals need not be durable.
         self._leader: Leader | None = None
         self._has_new_leader = asyncio.Event()
         self._leader_connection: Connection | None = None
+        self._seal_count = 0
         self._round_time = 0.0
         self._has_suspicion = asyncio.Event()
-        self._primary: Primary | None = None
+        self.primary: Primary | None = None
         self._primary_task: asyncio.Task[None] | None = None
-        self._bugs = ReplicaBugs(server.injector, server.storage.files, server.topology, members[0])
+        self._bugs = ReplicaBugs(
+            server.injector, server.storage.files, server.topology, group_index
+        )
+        self._replica = FollowerReplica(server, group_index, self._bugs)
         self.claimed_epoch = 0
 
     async def run(self) -> None:
+        """Return once the replica has moved to another server, and its data here is deleted."""
+        await self._storage.add_replica(self._group_index)
+        await self._monitor_leader()
+        self._leader = self._leader_connection = None
+        logger.info("group %d: deleting the replica", self._group_index)
+        await self._storage.remove_replica(self._group_index)
+
+    async def _monitor_leader(self) -> None:
         """Become the primary whenever there is none and this replica is in sync."""
-        metadata = self._server.node.metadata
-        membership = await retry_until_available(
-            lambda: load_membership(metadata, self._group_index)
-        )
-        self._set_leader((membership.epoch, membership.primary))
+        membership = await retry_until_available(self._load_membership)
         delay = 0.0 if membership.primary == self._index else _CHECK_INTERVAL_SECONDS
         while True:
             await wait_for_event(self._has_suspicion, delay)
             is_suspected = self._has_suspicion.is_set()
-            if is_suspected and self._members[0] not in (self._index, self._get_leader()[1]):
+            primary_index = self._get_leader().server_index
+            if is_suspected and self._preferred_primary not in (self._index, primary_index):
                 await asyncio.sleep(_STAGGER_SECONDS)  # lets the preferred primary win
             self._has_suspicion.clear()
             if self._has_round_within(
@@ -77,68 +82,53 @@ class Group:
                 delay = _SILENCE_SECONDS
                 continue
             try:
-                delay = await self._run_election()
+                seal_count = self._seal_count
+                membership = await self._load_membership()
+                # A seal during the load may belong to a move that began after it.
+                is_current = seal_count == self._seal_count
+                if is_current and self._index not in membership.list_participants():
+                    return
+                delay = await self._run_election(membership)
             except MetadataUnavailableError:
                 delay = _RETRY_SECONDS
             self.claimed_epoch = 0
             await asyncio.sleep(_STAGGER_SECONDS)
 
-    def execute(self, operations: list[StoreOperation]) -> Awaitable[list[Result]] | list[Result]:
-        if self._primary is not None:
-            return self._primary.submit(operations)
-        return create_retry_results(operations, self._index)
-
     def get_claimed_epoch(self) -> int:
         self._get_leader()  # a replica that is starting cannot be sealed, so it does not answer
         return self.claimed_epoch
 
-    async def locate_leader(self, known_epoch: int, wait_seconds: float) -> Leader:
-        if self._get_leader()[0] <= known_epoch:
+    def is_healed(self) -> bool:
+        return self.primary is not None and self.primary.is_healed()
+
+    async def locate_leader(self, request: LocateRequest) -> Leader:
+        if self._get_leader().epoch <= request.known_epoch:
             self._has_suspicion.set()
-            await wait_for_event(self._has_new_leader, wait_seconds)
+            await wait_for_event(self._has_new_leader, request.wait_seconds)
         return self._get_leader()
 
     def seal(self, leader: Leader, connection: Connection) -> Awaitable[SealReply] | SealReply:
-        epoch, _ = self._get_leader()
-        if leader[0] < epoch:
+        if leader.epoch < (epoch := self._get_leader().epoch):
             return SealReply(epoch)
         self._set_leader(leader)
         self._leader_connection = connection
+        self._seal_count += 1
         self._round_time = time.monotonic()
         connection.add_close_callback(self._has_suspicion.set)
-        return self._describe_replica(leader[0])
+        return self._describe_replica(leader.epoch)
 
-    def reserve_space(self, extents: list[Extent], connection: Connection) -> list[int]:
-        self._check_connection(connection)
-        return self._storage.files.find_unreservable(extents)
-
-    def list_extents(self, connection: Connection) -> Awaitable[list[Extent]]:
-        self._check_connection(connection)
-        return self._storage.list_extents(self._group_index)
-
-    def replicate(
-        self, message: Round, connection: Connection
-    ) -> Awaitable[list[Write]] | list[Write]:
-        self._check_connection(connection)
-        self._server.injector.has_client_load |= message.has_client_load
-        files, change = self._storage.files, message.change
-        copies = list(files.select_differences(message.copies))
-        unreserved = copies if message.is_in_sync else copies + change.writes
-        for address, data in unreserved:
-            if not files.reserve_blocks(address, len(data) // files.block_size):
-                raise RemoteError(f"no space to heal group {self._group_index}")
-        self._server.healed_block_count += sum(len(data) for _, data in copies) // files.block_size
-        stale_blocks: list[Write] = []
-        if not message.is_in_sync:
-            copies, stale_blocks = self._bugs.alter_copies(copies, change.writes)
-        change.writes = copies + self._bugs.alter_writes(change.writes)
-        commit = self._storage.commit_change(change)
-        return stale_blocks if commit is None else _return_after(commit, stale_blocks)
-
-    def _check_connection(self, connection: Connection) -> None:
+    def get_replica(self, connection: Connection) -> FollowerReplica:
+        """Raise RemoteError unless the replica was last sealed through `connection`."""
         if connection is not self._leader_connection:
-            raise RemoteError(f"group {self._group_index} is sealed for leader {self._leader}")
+            raise RemoteError(f"group {self._group_index} is sealed for {self._leader}")
         self._round_time = time.monotonic()
+        return self._replica
+
+    async def _load_membership(self) -> Membership:
+        membership = await self._server.memberships.load_membership(self._group_index)
+        self._preferred_primary = membership.servers[0]
+        self._set_leader(Leader(membership.epoch, membership.primary))
+        return membership
 
     async def _describe_replica(self, epoch: int) -> SealReply:
         await self._storage.wait_for_commits()
@@ -149,12 +139,12 @@ class Group:
 
     def _get_leader(self) -> Leader:
         if self._leader is None:
-            raise RemoteError(f"group {self._group_index} is starting")
+            raise RemoteError(f"group {self._group_index} is starting or has moved")
         return self._leader
 
     def _set_leader(self, leader: Leader) -> None:
         """Seal the replica: from now on, no primary of an earlier epoch can change it."""
-        if self._leader is not None and leader[0] <= self._leader[0]:
+        if self._leader is not None and leader.epoch <= self._leader.epoch:
             return
         self._leader, self._leader_connection = leader, None
         if self._primary_task is not None:
@@ -167,45 +157,42 @@ class Group:
         is_connected = connection is not None and not connection.is_closed
         return is_connected and time.monotonic() < self._round_time + seconds
 
-    async def _run_election(self) -> float:
+    async def _run_election(self, membership: Membership) -> float:
         """Lead the group for one epoch if it needs a primary. Return the delay to the next try."""
-        metadata = self._server.node.metadata
-        membership = await load_membership(metadata, self._group_index)
-        self._set_leader((membership.epoch, membership.primary))
         if membership.in_sync and not membership.includes(self._index, self._storage.disk_id):
             return _CHECK_INTERVAL_SECONDS
-        claims = await self._probe_peers()
+        claims = await self._probe_peers(membership.servers)
         if any(epoch >= max(membership.epoch, 1) for epoch in claims.values()):
             return _CHECK_INTERVAL_SECONDS
         if not claims:  # an isolated server must not depose a primary
             return _RETRY_SECONDS
         epoch = self.claimed_epoch = membership.epoch + 1
         proposal = structs.replace(membership, epoch=epoch, primary=self._index)
-        accepted = await swap_membership(metadata, self._group_index, proposal)
-        if accepted is None or self._get_leader()[0] > epoch:
+        accepted = await self._server.memberships.swap_membership(self._group_index, proposal)
+        if accepted is None or self._get_leader().epoch > epoch:
             return _RETRY_SECONDS
-        self._set_leader((epoch, self._index))
+        self._set_leader(Leader(epoch, self._index))
         logger.info("group %d: primary in epoch %d", self._group_index, epoch)
-        primary = Primary(self._server, self._members, accepted, set(claims), self._bugs)
+        primary = Primary(self._server, self._group_index, accepted, set(claims), self._bugs)
         task = self._primary_task = asyncio.create_task(primary.run())
-        self._primary = primary
+        self.primary = primary
         try:
             await asyncio.wait([task])
             with suppress(asyncio.CancelledError):
                 task.result()
         finally:
             task.cancel()
-            self._primary = self._primary_task = None
+            self.primary = self._primary_task = None
             primary.close()
         self._has_suspicion.clear()
         return _RETRY_SECONDS
 
-    async def _probe_peers(self) -> dict[int, int]:
+    async def _probe_peers(self, servers: list[int]) -> dict[int, int]:
         """Return the claimed epoch of each peer that answers in time."""
         network = self._server.node.network
         probes = {
             index: asyncio.create_task(query_server(network, index, PROBE, self._group_index))
-            for index in self._members
+            for index in servers
             if index != self._index
         }
         try:
@@ -216,8 +203,3 @@ class Group:
         finally:
             for task in probes.values():
                 task.cancel()
-
-
-async def _return_after(commit: asyncio.Future[None], reply: list[Write]) -> list[Write]:
-    await commit
-    return reply

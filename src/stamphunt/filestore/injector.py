@@ -34,7 +34,11 @@ class Injector:
         self.has_client_load = False
 
     def observe_write(self, session_id: int) -> None:
-        self.has_client_load |= session_id < _FIRST_BULK_SESSION_ID
+        if session_id < _FIRST_BULK_SESSION_ID:
+            self.observe_client_load()
+
+    def observe_client_load(self) -> None:
+        self.has_client_load = True
 
     def is_active(self, *bugs: BugName) -> bool:
         return self.has_client_load and any(bug in self._probabilities for bug in bugs)

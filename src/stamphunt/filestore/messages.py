@@ -74,6 +74,7 @@ class Round(Struct, array_like=True, gc=False):
     copies: list[Write]  # the primary's content before `change`, for a replica that catches up
     is_in_sync: bool  # if not, the replica has reserved no space for the writes
     has_client_load: bool  # injected bugs are inactive before the first client write
+    move_cursor: int | None = None  # only in a move: lower addresses have been copied
 
 
 class SealReply(Struct, array_like=True):
@@ -83,7 +84,26 @@ class SealReply(Struct, array_like=True):
     dirty_extents: dict[int, int] | None = None
 
 
-Leader = tuple[int, int]  # epoch, server index
+class Leader(Struct, frozen=True, array_like=True):
+    epoch: int
+    server_index: int
+
+
+class LocateRequest(Struct, array_like=True):
+    group_index: int
+    known_epoch: int
+    wait_seconds: float
+
+
+class SealRequest(Struct, array_like=True):
+    group_index: int
+    leader: Leader
+
+
+class ExtentRequest(Struct, array_like=True, gc=False):
+    group_index: int
+    extents: list[Extent]
+
 
 # Session to gateway, and back. Both are notifications.
 SUBMIT: Method[list[StoreOperation], None] = Method("filestore.submit", list[StoreOperation], None)
@@ -93,23 +113,22 @@ COMPLETE: Method[list[Result], None] = Method("filestore.complete", list[Result]
 EXECUTE: Method[list[StoreOperation], list[Result]] = Method(
     "filestore.execute", list[StoreOperation], list[Result]
 )
-# (group, known epoch, wait seconds): report a suspect primary, and wait for a later epoch.
-LOCATE: Method[tuple[int, int, float], Leader] = Method(
-    "filestore.locate", tuple[int, int, float], Leader
-)
+# Reports a suspect primary, and waits for a later epoch.
+LOCATE: Method[LocateRequest, Leader] = Method("filestore.locate", LocateRequest, Leader)
 
-# Server to server. Each request starts with, or is, a group index.
+# Adapter to server.
+RELOAD_PLAN: Method[None, None] = Method("filestore.reload_plan", None, None)
+# Returns whether the server leads the group, and all of its replicas are attached and in sync.
+IS_HEALED: Method[int, bool] = Method("filestore.is_healed", int, bool)
+
+# Server to server. Each request has, or is, a group index.
 PING: Method[None, None] = Method("filestore.ping", None, None)
 # Returns the epoch that the server leads or is claiming, or 0.
 PROBE: Method[int, int] = Method("filestore.probe", int, int)
 # Binds the replica to this connection. The methods below fail on any other connection.
-SEAL: Method[tuple[int, Leader], SealReply] = Method(
-    "filestore.seal", tuple[int, Leader], SealReply
-)
+SEAL: Method[SealRequest, SealReply] = Method("filestore.seal", SealRequest, SealReply)
 # Returns the indexes of the extents for which there is no space.
-RESERVE: Method[tuple[int, list[Extent]], list[int]] = Method(
-    "filestore.reserve", tuple[int, list[Extent]], list[int]
-)
+RESERVE: Method[ExtentRequest, list[int]] = Method("filestore.reserve", ExtentRequest, list[int])
 # Returns blocks for the primary to adopt, which only the bug reverse_heal produces.
 REPLICATE: Method[Round, list[Write]] = Method("filestore.replicate", Round, list[Write])
 LIST_EXTENTS: Method[int, list[Extent]] = Method("filestore.list_extents", int, list[Extent])

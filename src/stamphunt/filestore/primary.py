@@ -19,6 +19,7 @@ from stamphunt.filestore.messages import (
     RESERVE,
     Change,
     Extent,
+    ExtentRequest,
     Result,
     Round,
     Status,
@@ -32,6 +33,7 @@ from stamphunt.filestore.replica_set import DeposedError, FollowerSet
 from stamphunt.filestore.replica_state import merge_fences
 from stamphunt.filestore.request_queue import QueuedOperation, RequestQueue
 from stamphunt.filestore.server_context import ServerContext
+from stamphunt.filestore.topology import REPLICA_COUNT
 from stamphunt.metadata.store import MetadataUnavailableError
 from stamphunt.transport.method import RpcError
 
@@ -47,7 +49,7 @@ class Primary:
     def __init__(
         self,
         server: ServerContext,
-        members: list[int],
+        group_index: int,
         membership: Membership,
         expected_peers: set[int],
         replica_bugs: ReplicaBugs,
@@ -55,8 +57,7 @@ class Primary:
         self._server = server
         self._storage = server.storage
         self._index = server.node.index
-        self._members = members
-        self._group_index = members[0]
+        self._group_index = group_index
         self._has_work = asyncio.Event()
         self._replicas = FollowerSet(
             server, self._group_index, membership, expected_peers, self._has_work.set
@@ -74,36 +75,26 @@ class Primary:
 
     async def run(self) -> None:
         """Return when the epoch has ended. The local replica must be sealed for this epoch."""
-        tasks = [
-            asyncio.create_task(self._replicas.maintain_follower(index))
-            for index in self._members
-            if index != self._index
-        ]
-        for task in tasks:
-            task.add_done_callback(lambda _: self._has_work.set())
         try:
             await self._storage.wait_for_commits()
-            await self._run_rounds(tasks)
+            await self._run_rounds()
         except (DeposedError, MetadataUnavailableError) as error:
             logger.info("group %d: epoch ended by %r", self._group_index, error)
-        finally:
-            for task in tasks:
-                if not task.cancel() and not task.cancelled():
-                    task.exception()
+
+    def is_healed(self) -> bool:
+        return self._replicas.is_healed()
 
     def close(self) -> None:
-        """Answer the remaining requests, after `run` has ended."""
+        """Drop the followers and answer the remaining requests, after `run` has ended."""
+        self._replicas.close()
         self._queue.reply_to_all()
 
-    async def _run_rounds(self, follower_tasks: list[asyncio.Task[None]]) -> None:
+    async def _run_rounds(self) -> None:
         replicas = self._replicas
         round_time = served_time = change_time = time.monotonic()
         while True:
             self._has_work.clear()
-            for task in follower_tasks:
-                if task.done():
-                    task.result()
-            if await replicas.update():
+            while await replicas.update_membership():
                 self._reserved_extents.clear()
                 change_time = time.monotonic()
             now = time.monotonic()
@@ -113,15 +104,7 @@ class Primary:
                     return
             elif now > served_time + _UNAVAILABLE_WAIT_SECONDS:
                 self._queue.reply_to_all()
-            interval = HEARTBEAT_SECONDS
-            if replicas.can_serve:
-                interval = min(interval, self._bugs.get_round_interval())
-            timeout = round_time + interval - now
-            if (
-                timeout <= 0
-                or (self._queue and replicas.can_serve)
-                or any(follower.has_copies for follower in replicas.followers)
-            ):
+            if (timeout := self._get_next_round_time(round_time) - now) <= 0:
                 round_time = now
                 await self._run_round()
             else:
@@ -129,9 +112,19 @@ class Primary:
                     timeout = min(timeout, _UNAVAILABLE_WAIT_SECONDS)
                 await wait_for_event(self._has_work, timeout)
 
+    def _get_next_round_time(self, last_round_time: float) -> float:
+        interval = HEARTBEAT_SECONDS
+        if self._replicas.can_serve:
+            if self._queue:
+                return last_round_time
+            interval = min(interval, self._bugs.get_round_interval())
+        copy_times = [follower.get_copy_time() for follower in self._replicas.followers]
+        return min([last_round_time + interval, *copy_times])
+
     def _should_hand_over(self) -> bool:
         """The preferred primary takes over once it has healed, which keeps the load even."""
-        return self._index != self._members[0] and len(self._replicas.in_sync_followers) == 2
+        membership = self._replicas.membership
+        return self._index != membership.servers[0] and not membership.move and self.is_healed()
 
     async def _run_round(self) -> None:
         if not self._replicas.can_serve:
@@ -193,7 +186,7 @@ class Primary:
     async def _reserve_space(self, writes: list[QueuedOperation]) -> bool:
         """Refuse the writes that do not fit. Return False if an in-sync replica has failed."""
         extents = [(write.operation.address, write.operation.block_count) for write in writes]
-        request = self._group_index, extents
+        request = ExtentRequest(self._group_index, extents)
         replies = {f.index: f.call(RESERVE, request) for f in self._replicas.in_sync_followers}
         failures = {self._index: set(self._storage.files.find_unreservable(extents))}
         for index, reply in replies.items():
@@ -216,20 +209,19 @@ class Primary:
         replicas, group_index = self._replicas, self._group_index
         trim = Trim.NONE
         if replicas.can_serve:
-            trim = Trim.ALL if len(replicas.in_sync_followers) == 2 else Trim.IN_SYNC
+            trim = Trim.ALL if len(replicas.membership.in_sync) == REPLICA_COUNT else Trim.IN_SYNC
+        stored_fences = self._storage.replicas[group_index].fences
         replies = []
         for follower in replicas.followers:
             is_member = replicas.is_member(follower)
             follower_writes = self._bugs.add_refused_writes(follower.index, writes)
-            change = Change(
-                group_index, trim if is_member else Trim.IN_SYNC, follower_writes, fences
-            )
-            if not follower.has_fences:
-                follower.has_fences = True
-                change.fences = self._storage.replicas[group_index].fences.copy()
-                merge_fences(change.fences, fences.items())
+            follower_fences = follower.select_fences(stored_fences, fences)
+            follower_trim = trim if is_member else Trim.IN_SYNC
+            change = Change(group_index, follower_trim, follower_writes, follower_fences)
+            move_cursor = follower.get_move_cursor()
             copies = follower.read_copies(self._storage.files)
-            message = Round(change, copies, is_member, self._server.injector.has_client_load)
+            has_client_load = self._server.injector.has_client_load
+            message = Round(change, copies, is_member, has_client_load, move_cursor)
             replies.append((follower, follower.call(REPLICATE, message)))
         writes = self._replica_bugs.alter_writes(self._bugs.add_refused_writes(self._index, writes))
         if commit := self._storage.commit_change(Change(group_index, trim, writes, fences)):

@@ -63,6 +63,18 @@ class ReplicaBugs:
                 applied.append((address, data))
         return applied, stale_blocks
 
+    def alter_moved_writes(self, writes: list[Write], move_cursor: int) -> list[Write]:
+        """Inject lost_move: the destination ignores a write of a block that it has copied."""
+        if not self._injector.is_active("lost_move"):
+            return writes
+        applied = []
+        for address, data in dict(split_blocks(writes, self._files.block_size)).items():
+            if address < move_cursor and self._injector.should_inject("lost_move", address):
+                self._injector.log_injection("lost_move", [self._read_block(address)])
+            else:
+                applied.append((address, data))
+        return applied
+
     def _read_block(self, address: int) -> Write:
         return address, self._files.read_blocks(address, 1)
 

@@ -7,10 +7,11 @@ from collections.abc import Callable
 from msgspec import structs
 
 from stamphunt.filestore.follower import Follower
-from stamphunt.filestore.membership import Membership, swap_membership
-from stamphunt.filestore.messages import LIST_EXTENTS, SEAL
+from stamphunt.filestore.membership import Membership
+from stamphunt.filestore.messages import LIST_EXTENTS, SEAL, Leader, SealRequest
+from stamphunt.filestore.placement_plan import advance_move
 from stamphunt.filestore.server_context import ServerContext
-from stamphunt.filestore.topology import get_server_name
+from stamphunt.filestore.topology import MIN_IN_SYNC_COUNT, REPLICA_COUNT, get_server_name
 from stamphunt.transport.method import RpcError
 
 logger = logging.getLogger(__name__)
@@ -22,7 +23,7 @@ _MAX_RETRY_SECONDS = 0.25
 
 
 class DeposedError(Exception):
-    """The group has a later epoch."""
+    """The group has a later epoch, or the primary's replica has moved."""
 
 
 class FollowerSet:
@@ -40,13 +41,82 @@ class FollowerSet:
         self._expected_peers = expected_peers
         self._on_change = on_change
         self._sealed: dict[int, Follower] = {}
+        self._tasks: dict[int, asyncio.Task[None]] = {}  # by server index
         self.membership = membership
-        # These change only in `update`, which runs between rounds.
+        # These change only in `update_membership`, which runs between rounds.
         self.followers: list[Follower] = []
         self.in_sync_followers: list[Follower] = []
         self.can_serve = False  # the in-sync replicas are all attached, and identical
+        self._update_tasks()
 
-    async def maintain_follower(self, index: int) -> None:
+    async def update_membership(self) -> bool:
+        """Attach and drop followers, and record the in-sync set or the next step of a move.
+
+        Returns whether the membership changed; call it again then. Raises DeposedError or
+        MetadataUnavailableError. Either must end the epoch: after the second, the membership is
+        unknown.
+        """
+        for task in self._tasks.values():
+            if task.done():
+                task.result()
+        membership, servers = self.membership, self.membership.servers
+        self.followers = [f for f in self._sealed.values() if not f.connection.is_closed]
+        for follower in self.followers:
+            if not follower.is_attached:
+                self._attach_follower(follower)
+        disk_ids = {f.index: f.seal.disk_id for f in self.followers if f.is_caught_up}
+        disk_ids[self._server.node.index] = self._server.storage.disk_id
+        in_sync = {index: disk_ids[index] for index in servers if index in disk_ids}
+        self.in_sync_followers = [f for f in self.followers if f.index in in_sync]
+        self.can_serve = in_sync == membership.in_sync
+        proposal = None
+        if self.can_serve:
+            plan = self._server.plans.plan
+            planned = plan.groups[self._group_index]
+            if planned != servers or membership.move:
+                proposal = advance_move(membership, plan.number, planned, disk_ids)
+        elif len(in_sync) >= MIN_IN_SYNC_COUNT and not self._is_member_expected():
+            proposal = structs.replace(membership, in_sync=in_sync)
+        if proposal is not None:
+            await self._store_membership(proposal)
+        return proposal is not None
+
+    def is_healed(self) -> bool:
+        followers = [f for f in self.in_sync_followers if not f.connection.is_closed]
+        return self.can_serve and len(followers) + 1 == REPLICA_COUNT
+
+    def close(self) -> None:
+        for task in self._tasks.values():
+            if not task.cancel() and not task.cancelled():
+                task.exception()
+
+    def is_member(self, follower: Follower) -> bool:
+        return self.membership.includes(follower.index, follower.seal.disk_id)
+
+    async def _store_membership(self, proposal: Membership) -> None:
+        membership = await self._server.memberships.swap_membership(self._group_index, proposal)
+        if membership is None:
+            raise DeposedError
+        logger.info(
+            "group %d: in-sync servers %s of %s, move %s",
+            *(self._group_index, sorted(membership.in_sync), membership.servers, membership.move),
+        )
+        if self._server.node.index not in membership.servers:
+            raise DeposedError
+        self.membership = membership
+        self._update_tasks()
+
+    def _update_tasks(self) -> None:
+        peers = set(self.membership.list_participants()) - {self._server.node.index}
+        for index in self._tasks.keys() - peers:
+            self._tasks.pop(index).cancel()
+            self._sealed.pop(index, None)
+            self._expected_peers.discard(index)
+        for index in peers - self._tasks.keys():
+            self._tasks[index] = asyncio.create_task(self._maintain_follower(index))
+            self._tasks[index].add_done_callback(lambda _: self._on_change())
+
+    async def _maintain_follower(self, index: int) -> None:
         """Seal the peer, and again whenever its connection is lost. Raises DeposedError."""
         delay = _MIN_RETRY_SECONDS
         while True:
@@ -62,34 +132,6 @@ class FollowerSet:
             await asyncio.sleep(delay)
             delay = min(2 * delay, _MAX_RETRY_SECONDS)
 
-    async def update(self) -> bool:
-        """Attach and drop followers, and record the in-sync set. Return whether that changed.
-
-        Raises DeposedError or MetadataUnavailableError. Either must end the epoch: after the
-        second, the in-sync set is unknown.
-        """
-        self.followers = [f for f in self._sealed.values() if not f.connection.is_closed]
-        for follower in self.followers:
-            if not follower.is_attached:
-                self._attach_follower(follower)
-        self.in_sync_followers = [f for f in self.followers if f.is_caught_up]
-        in_sync = {follower.index: follower.seal.disk_id for follower in self.in_sync_followers}
-        in_sync[self._server.node.index] = self._server.storage.disk_id
-        self.can_serve = in_sync == self.membership.in_sync
-        if self.can_serve or len(in_sync) < 2 or self._is_member_expected():
-            return False
-        proposal = structs.replace(self.membership, in_sync=in_sync)
-        membership = await swap_membership(self._server.node.metadata, self._group_index, proposal)
-        if membership is None:
-            raise DeposedError
-        logger.info("group %d: in-sync servers %s", self._group_index, sorted(in_sync))
-        self.membership = membership
-        self.can_serve = True
-        return True
-
-    def is_member(self, follower: Follower) -> bool:
-        return self.membership.includes(follower.index, follower.seal.disk_id)
-
     def _is_member_expected(self) -> bool:
         """Return whether an in-sync replica is about to catch up, and so should not be removed."""
         return bool(self._expected_peers) or any(
@@ -98,27 +140,28 @@ class FollowerSet:
 
     def _attach_follower(self, follower: Follower) -> None:
         state, seal = self._server.storage.replicas[self._group_index], follower.seal
-        follower.is_attached = True
+        follower.attach()
         self._expected_peers.discard(follower.index)
         if self.is_member(follower):
             follower.schedule_copies(
                 [*state.uncommitted_extents.items(), *seal.uncommitted_extents.items()]
             )
-        elif state.dirty_extents is not None and seal.dirty_extents is not None:
-            follower.schedule_copies([*state.dirty_extents.items(), *seal.dirty_extents.items()])
-        else:
+        elif follower.move_rate or state.dirty_extents is None or seal.dirty_extents is None:
             follower.has_changed.set()
+        else:
+            follower.schedule_copies([*state.dirty_extents.items(), *seal.dirty_extents.items()])
 
     async def _serve_follower(self, index: int) -> None:
         """Return or raise RpcError when the follower is lost."""
         node = self._server.node
         connection = await node.network.connect(get_server_name(index), _CONNECT_TIMEOUT_SECONDS)
         try:
-            request = self._group_index, (self.membership.epoch, node.index)
+            request = SealRequest(self._group_index, Leader(self.membership.epoch, node.index))
             seal = await connection.call(SEAL, request, _SEAL_TIMEOUT_SECONDS)
             if seal.epoch > self.membership.epoch:
                 raise DeposedError
-            follower = Follower(index, connection, seal, self._server.detector)
+            move_rate = None if index in self.membership.servers else self._server.options.move_rate
+            follower = Follower(index, connection, seal, self._server.detector, move_rate)
             connection.add_close_callback(follower.has_changed.set)
             self._sealed[index] = follower
             self._on_change()

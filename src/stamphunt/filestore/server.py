@@ -1,64 +1,111 @@
 """The process `server-N`."""
 
 import asyncio
+from collections.abc import Awaitable
 
 from stamphunt.filestore import messages
 from stamphunt.filestore.failure_detector import FailureDetector
 from stamphunt.filestore.group import Group
 from stamphunt.filestore.injector import Injector
+from stamphunt.filestore.membership import MembershipTable
+from stamphunt.filestore.messages import Result, StoreOperation
+from stamphunt.filestore.options import parse_options
+from stamphunt.filestore.plan_store import PlanStore
+from stamphunt.filestore.request_queue import create_retry_results
 from stamphunt.filestore.server_context import ServerContext
-from stamphunt.filestore.storage import Storage, compute_segment_bytes
+from stamphunt.filestore.storage import Storage
 from stamphunt.filestore.topology import GroupTopology
 from stamphunt.runtime.context import NodeContext
-from stamphunt.transport.network import Network
+from stamphunt.transport.method import RemoteError
+
+
+class StoreServer:
+    """Runs one Group per replica. Replicas come and go when the placement changes."""
+
+    def __init__(self, context: NodeContext) -> None:
+        topology = GroupTopology(context.spec)
+        self._server = ServerContext(
+            node=context,
+            options=parse_options(context.spec.scenario),
+            topology=topology,
+            storage=Storage(context, topology),
+            memberships=MembershipTable(context.metadata, topology),
+            plans=PlanStore(context, topology),
+            detector=FailureDetector(),
+            injector=Injector(context),
+        )
+        self._groups: dict[int, Group] = {}  # by group index
+        self._tasks: asyncio.TaskGroup | None = None  # None during recovery
+
+    async def run(self) -> None:
+        server = self._server
+        self._register_handlers()
+        self._register_metrics()
+        await server.storage.open()
+        async with asyncio.TaskGroup() as self._tasks:
+            self._tasks.create_task(server.storage.run())
+            self._tasks.create_task(server.plans.watch_plan())
+            for group_index in server.storage.replicas:
+                self._open_group(group_index)
+
+    def _get_group(self, group_index: int) -> Group:
+        if (group := self._groups.get(group_index)) is None:
+            raise RemoteError(f"this server has no replica of group {group_index}")
+        return group
+
+    def _open_group(self, group_index: int) -> Group:
+        """Start the group if necessary. It ends when its membership excludes this server."""
+        if self._tasks is not None and group_index not in self._groups:
+            self._groups[group_index] = Group(self._server, group_index)
+            task = self._tasks.create_task(self._groups[group_index].run())
+            task.add_done_callback(lambda _: self._groups.pop(group_index))
+        return self._get_group(group_index)
+
+    def _execute_batch(self, batch: list[StoreOperation]) -> Awaitable[list[Result]] | list[Result]:
+        group = self._groups.get(batch[0].group_index)
+        if group is None or group.primary is None:
+            return create_retry_results(batch, self._server.node.index)
+        return group.primary.submit(batch)
+
+    def _register_handlers(self) -> None:
+        register = self._server.node.network.register
+        get_group, open_group = self._get_group, self._open_group
+        register(messages.PING, lambda _, __: None)
+        register(messages.RELOAD_PLAN, lambda _, __: self._server.plans.request_reload())
+        register(messages.PROBE, lambda index, _: open_group(index).get_claimed_epoch())
+        register(messages.IS_HEALED, lambda index, _: get_group(index).is_healed())
+        register(messages.EXECUTE, lambda batch, _: self._execute_batch(batch))
+        register(messages.LOCATE, lambda r, _: get_group(r.group_index).locate_leader(r))
+        register(messages.SEAL, lambda r, peer: open_group(r.group_index).seal(r.leader, peer))
+        register(
+            messages.RESERVE,
+            lambda r, peer: get_group(r.group_index).get_replica(peer).reserve_space(r.extents),
+        )
+        register(
+            messages.REPLICATE,
+            lambda r, peer: get_group(r.change.group_index).get_replica(peer).apply_round(r),
+        )
+        register(
+            messages.LIST_EXTENTS,
+            lambda index, peer: get_group(index).get_replica(peer).list_extents(),
+        )
+
+    def _register_metrics(self) -> None:
+        metrics, storage = self._server.node.metrics, self._server.storage
+        metrics.add_counter(
+            "filestore_log_commits", "Group commits of the log", lambda: storage.commit_count
+        )
+        metrics.add_counter(
+            "filestore_healed_blocks",
+            "Blocks changed by heals",
+            lambda: storage.files.differing_block_count,
+        )
+        metrics.add_gauge(
+            "filestore_primary_groups",
+            "Groups that this server leads",
+            lambda: sum(group.claimed_epoch > 0 for group in self._groups.values()),
+        )
 
 
 async def run_server(context: NodeContext) -> None:
-    topology = GroupTopology(context.spec)
-    memberships = [members for members in topology.compute_groups() if context.index in members]
-    segment_bytes = compute_segment_bytes(context.spec.scenario, topology.group_count)
-    storage = Storage(
-        context.disk, topology, [members[0] for members in memberships], segment_bytes
-    )
-    server = ServerContext(
-        node=context,
-        topology=topology,
-        storage=storage,
-        detector=FailureDetector(),
-        injector=Injector(context),
-    )
-    groups = {members[0]: Group(server, members) for members in memberships}
-    _register_handlers(context.network, groups)
-    context.metrics.add_counter(
-        "filestore_log_commits", "Group commits of the log", lambda: storage.commit_count
-    )
-    context.metrics.add_counter(
-        "filestore_healed_blocks", "Blocks changed by heals", lambda: server.healed_block_count
-    )
-    context.metrics.add_gauge(
-        "filestore_primary_groups",
-        "Groups that this server leads",
-        lambda: sum(group.claimed_epoch > 0 for group in groups.values()),
-    )
-    await storage.open()
-    async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(storage.run())
-        for group in groups.values():
-            tasks.create_task(group.run())
-
-
-def _register_handlers(network: Network, groups: dict[int, Group]) -> None:
-    register = network.register
-    register(messages.PING, lambda _, __: None)
-    register(messages.PROBE, lambda index, _: groups[index].get_claimed_epoch())
-    register(messages.EXECUTE, lambda request, _: groups[request[0].group_index].execute(request))
-    register(messages.LOCATE, lambda request, _: groups[request[0]].locate_leader(*request[1:]))
-    register(messages.SEAL, lambda request, peer: groups[request[0]].seal(request[1], peer))
-    register(
-        messages.RESERVE, lambda request, peer: groups[request[0]].reserve_space(request[1], peer)
-    )
-    register(
-        messages.REPLICATE,
-        lambda request, peer: groups[request.change.group_index].replicate(request, peer),
-    )
-    register(messages.LIST_EXTENTS, lambda index, peer: groups[index].list_extents(peer))
+    await StoreServer(context).run()

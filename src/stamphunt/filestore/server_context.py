@@ -4,16 +4,21 @@ from dataclasses import dataclass
 
 from stamphunt.filestore.failure_detector import FailureDetector
 from stamphunt.filestore.injector import Injector
+from stamphunt.filestore.membership import MembershipTable
+from stamphunt.filestore.options import ReferenceOptions
+from stamphunt.filestore.plan_store import PlanStore
 from stamphunt.filestore.storage import Storage
 from stamphunt.filestore.topology import GroupTopology
 from stamphunt.runtime.context import NodeContext
 
 
-@dataclass(kw_only=True)
+@dataclass(frozen=True, kw_only=True)
 class ServerContext:
     node: NodeContext
+    options: ReferenceOptions
     topology: GroupTopology
     storage: Storage
+    memberships: MembershipTable
+    plans: PlanStore
     detector: FailureDetector
     injector: Injector
-    healed_block_count: int = 0

@@ -8,22 +8,26 @@ import asyncio
 import logging
 import secrets
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from functools import partial
 
 from msgspec import Struct, msgpack
 
 from stamphunt.filestore.data_files import NO_SPACE_ERRORS, DataFiles, split_blocks
 from stamphunt.filestore.failure_detector import wait_for_event
 from stamphunt.filestore.messages import Change, Extent
+from stamphunt.filestore.options import parse_options
 from stamphunt.filestore.replica_state import ReplicaState
 from stamphunt.filestore.topology import REPLICA_COUNT, GroupTopology
 from stamphunt.filestore.wal import RECORD_OVERHEAD_BYTES, StoreLog
 from stamphunt.model.scenario import MIB, Scenario
-from stamphunt.runtime.disk import Disk, File
+from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.disk import File
 
 logger = logging.getLogger(__name__)
 
 _SYNC_CHECK_SECONDS = 0.25
+_SPACE_RETRY_SECONDS = 0.25
 _ENCODED_EXTENT_BYTES = 12
 _MAX_SNAPSHOT_BYTES = 4 * MIB
 _SEGMENT_SECONDS = 4
@@ -38,7 +42,7 @@ class _Snapshot(Struct, array_like=True):
     replicas: dict[int, ReplicaState]  # by group index
 
 
-def compute_segment_bytes(scenario: Scenario, server_count: int) -> int:
+def _compute_segment_bytes(scenario: Scenario, server_count: int) -> int:
     """Return a size for a few seconds of load, since each segment costs a sync of the data files.
 
     `journal/reference-store.md` has the measurements.
@@ -51,12 +55,14 @@ def compute_segment_bytes(scenario: Scenario, server_count: int) -> int:
 
 
 class Storage:
-    def __init__(
-        self, disk: Disk, topology: GroupTopology, group_indexes: list[int], segment_bytes: int
-    ) -> None:
-        self._wal = StoreLog(disk, segment_bytes)
+    def __init__(self, context: NodeContext, topology: GroupTopology) -> None:
+        scenario = context.spec.scenario
+        segment_bytes = _compute_segment_bytes(scenario, topology.group_count)
+        self._wal = StoreLog(context.disk, segment_bytes)
         snapshot_bytes = min(segment_bytes // 4, _MAX_SNAPSHOT_BYTES)
-        self._max_dirty_count = snapshot_bytes // _ENCODED_EXTENT_BYTES // len(group_indexes)
+        dirty_capacity = snapshot_bytes // _ENCODED_EXTENT_BYTES // REPLICA_COUNT
+        max_dirty_extents = parse_options(scenario).max_dirty_extents
+        self._max_dirty_count = min(max_dirty_extents or dirty_capacity, dirty_capacity)
         self._queue: deque[tuple[Change | None, bytes, asyncio.Future[None]]] = deque()
         self._has_queued = asyncio.Event()
         self._has_unsynced = asyncio.Event()
@@ -65,21 +71,33 @@ class Storage:
         self._applied_number = 0
         self._synced_number = 0
         self._sync_error: OSError | None = None
-        self.files = DataFiles(disk, topology, group_indexes)
+        self.files = DataFiles(context.disk, topology)
         self.disk_id = secrets.randbits(63)
-        self.replicas = {group_index: ReplicaState() for group_index in group_indexes}
+        self.replicas = {
+            group_index: ReplicaState()
+            for group_index, servers in enumerate(topology.initial_groups)
+            if context.index in servers
+        }
         self.commit_count = 0
 
     async def open(self) -> None:
         """Recover, or format an empty disk. Waits while the disk is too full for that."""
-        while True:
-            try:
-                return await asyncio.to_thread(self._recover)
-            except OSError as error:
-                if error.errno not in NO_SPACE_ERRORS:
-                    raise
-                logger.warning("waiting for disk space: %s", error)
-            await asyncio.sleep(0.5)
+        await _retry_while_full(self._recover)
+
+    async def add_replica(self, group_index: int) -> None:
+        """Create an empty replica, unless there is one. Waits while the disk is full."""
+        if group_index not in self.replicas:
+            await _retry_while_full(partial(self.files.create_files, [group_index]))
+            self.replicas[group_index] = ReplicaState()
+
+    async def remove_replica(self, group_index: int) -> None:
+        """Free the space of a replica that has moved. After a crash it may have to be repeated."""
+        await self.wait_for_commits()
+        for extent in await self.list_extents(group_index):
+            self.files.free_blocks(*extent)
+            await asyncio.sleep(0)
+        await self._sync_data_files()
+        del self.replicas[group_index]
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -113,11 +131,12 @@ class Storage:
     def _recover(self) -> None:
         recovery = self._wal.recover()
         if recovery is None:
-            self.files.create_files()
+            self.files.create_files(list(self.replicas))
         else:
             snapshot = msgpack.decode(recovery.snapshot, type=_Snapshot)
             self.disk_id, self.replicas = snapshot.disk_id, snapshot.replicas
             for change in map(_decode_change, recovery.payloads):
+                self.replicas.setdefault(change.group_index, ReplicaState())
                 self._update_state(change)
             # Only the last content of a block is written, so no block passes through older ones.
             writes = (w for data in recovery.unsynced_payloads for w in _decode_change(data).writes)
@@ -215,6 +234,17 @@ class Storage:
                 self._sync_error = error
                 raise
             self._synced_number = applied_number
+
+
+async def _retry_while_full(function: Callable[[], None]) -> None:
+    while True:
+        try:
+            return await asyncio.to_thread(function)
+        except OSError as error:
+            if error.errno not in NO_SPACE_ERRORS:
+                raise
+            logger.warning("waiting for disk space: %s", error)
+        await asyncio.sleep(_SPACE_RETRY_SECONDS)
 
 
 def _sync_files(files: Iterable[File]) -> None:

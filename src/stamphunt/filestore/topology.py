@@ -1,21 +1,22 @@
-"""The static assignment of chunks to replica groups, and of groups to servers."""
+"""The static assignment of chunks to replica groups, and the initial one of groups to servers."""
 
 from collections import Counter
 from collections.abc import Iterator, Sequence
-
-import numpy as np
+from functools import cached_property
 
 from stamphunt.filestore.messages import MAX_PAYLOAD_BYTES, Extent
 from stamphunt.filestore.options import parse_options
 from stamphunt.model.layout import BLOCK_MASK
-from stamphunt.model.placement import Placement, compute_unit
+from stamphunt.model.placement import compute_unit
+from stamphunt.model.process_names import format_name
 from stamphunt.model.run import RunSpec
 
 REPLICA_COUNT = 3
+MIN_IN_SYNC_COUNT = 2
 
 
 def get_server_name(index: int) -> str:
-    return f"server-{index}"
+    return format_name("server", index)
 
 
 def assign_groups(machine_indexes: Sequence[int]) -> list[list[int]]:
@@ -57,18 +58,25 @@ class GroupTopology:
         self.group_count = options.server_count
         self.chunk_blocks = max(1, options.chunk_size // self.layout.block_size)
         self.chunks_per_file = -(-self.layout.file_blocks // self.chunk_blocks)
-        self._machine_indexes = spec.machine_indexes.get("server") or [0] * self.group_count
+        server_count = options.server_count + options.spare_server_count
+        self.machine_indexes = spec.machine_indexes.get("server") or [0] * server_count
         self._piece_blocks = min(self.chunk_blocks, MAX_PAYLOAD_BYTES // self.layout.block_size)
 
-    def compute_groups(self) -> list[list[int]]:
-        return assign_groups(self._machine_indexes)
+    @cached_property
+    def initial_groups(self) -> list[list[int]]:
+        return assign_groups(self.machine_indexes[: self.group_count])
 
     def get_group_index(self, address: int) -> int:
         return compute_unit(address, self.chunk_blocks, self.chunks_per_file) % self.group_count
 
-    def has_chunk_of_file(self, group_index: int, file_index: int) -> bool:
-        first_chunk = file_index * self.chunks_per_file
-        return (group_index - first_chunk) % self.group_count < self.chunks_per_file
+    def list_file_indexes(self, group_index: int) -> list[int]:
+        """Return the files that have a chunk in the group, the probe file included."""
+        return [
+            index
+            for index in range(self.layout.file_count + 1)
+            if (group_index - index * self.chunks_per_file) % self.group_count
+            < self.chunks_per_file
+        ]
 
     def split_extent(self, address: int, block_count: int) -> Iterator[Extent]:
         """Cut an extent into pieces that lie in one chunk and have at most MAX_PAYLOAD_BYTES."""
@@ -77,7 +85,3 @@ class GroupTopology:
             count = min(count, block_count)
             yield address, count
             address, block_count = address + count, block_count - count
-
-    def create_placement(self) -> Placement:
-        table = np.arange(self.group_count, dtype=np.int64)
-        return Placement(self.compute_groups(), self.chunk_blocks, self.chunks_per_file, table)

@@ -3,14 +3,20 @@
 import asyncio
 import math
 import time
+from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 
+import numpy as np
+
 from stamphunt.filestore.data_files import FILES_DIRECTORY
+from stamphunt.filestore.failure_detector import query_server
 from stamphunt.filestore.gateway import run_gateway
 from stamphunt.filestore.injector import read_injections
-from stamphunt.filestore.membership import count_in_sync_replicas
-from stamphunt.filestore.messages import LAST_SEQUENCE
+from stamphunt.filestore.membership import Membership, MembershipTable
+from stamphunt.filestore.messages import IS_HEALED, LAST_SEQUENCE
 from stamphunt.filestore.options import ReferenceOptions, parse_options
+from stamphunt.filestore.plan_store import PlanStore
 from stamphunt.filestore.server import run_server
 from stamphunt.filestore.topology import REPLICA_COUNT, GroupTopology, get_server_name
 from stamphunt.metadata.retry import retry_until_available
@@ -32,7 +38,8 @@ class ReferenceTarget(Target):
     def __init__(self, context: NodeContext) -> None:
         super().__init__(context)
         self._topology = GroupTopology(context.spec)
-        self._placement: Placement | None = None
+        self._memberships = MembershipTable(context.metadata, self._topology)
+        self._replica_sets: list[list[int]] = []  # as of the last `get_placement`
         self._fence_session: ReferenceSession | None = None
 
     @classmethod
@@ -41,27 +48,55 @@ class ReferenceTarget(Target):
 
     @classmethod
     def get_server_names(cls, scenario: Scenario) -> list[str]:
-        return [get_server_name(index) for index in range(parse_options(scenario).server_count)]
+        options = parse_options(scenario)
+        return list(map(get_server_name, range(options.server_count + options.spare_server_count)))
+
+    @classmethod
+    def get_command_names(cls, scenario: Scenario) -> list[str]:
+        if len(cls.get_server_names(scenario)) == REPLICA_COUNT:
+            return []
+        return ["rebalance", "add_server", "remove_server", "replace_server"]
+
+    async def run_command(self, name: str, server_index: int) -> bool:
+        return await PlanStore(self.context, self._topology).run_command(name, server_index)
 
     async def create_files(self) -> None:
         """Servers create their files when they format their disks, so only wait for the groups."""
-        metadata, group_count = self.context.metadata, self._topology.group_count
         unavailable_time = time.monotonic()
         while True:
-            counts = await retry_until_available(
-                lambda: count_in_sync_replicas(metadata, group_count)
-            )
-            if min(counts) == 0:
+            memberships = await retry_until_available(self._memberships.load_memberships)
+            in_sync_count = min(len(membership.in_sync) for membership in memberships)
+            if in_sync_count == 0:
                 unavailable_time = time.monotonic()
             is_overdue = time.monotonic() > unavailable_time + _THIRD_REPLICA_TIMEOUT_SECONDS
-            if min(counts) == REPLICA_COUNT or is_overdue:
+            if in_sync_count == REPLICA_COUNT or is_overdue:
                 return
             await asyncio.sleep(0.05)
 
     async def get_placement(self) -> Placement:
-        if self._placement is None:
-            self._placement = self._topology.create_placement()
-        return self._placement
+        topology = self._topology
+        memberships = await retry_until_available(self._memberships.load_memberships)
+        self._replica_sets = [membership.servers for membership in memberships]
+        return Placement(
+            replica_sets=self._replica_sets,
+            unit_blocks=topology.chunk_blocks,
+            units_per_file=topology.chunks_per_file,
+            table=np.arange(topology.group_count, dtype=np.int64),
+            set_versions=[membership.move_count for membership in memberships],
+        )
+
+    async def get_primary(self, servers: Sequence[int]) -> int | None:
+        memberships = await self._find_groups(servers)
+        return next((m.primary for m in memberships.values() if m.primary in servers), None)
+
+    async def is_healed(self, servers: Sequence[int]) -> bool | None:
+        if not (memberships := await self._find_groups(servers)):
+            return None
+        queries = [
+            query_server(self.context.network, membership.primary, IS_HEALED, group_index)
+            for group_index, membership in memberships.items()
+        ]
+        return all(await asyncio.gather(*queries))
 
     async def open_session(self, client_index: int, session_id: int) -> ReferenceSession:
         session = self._create_session(client_index, session_id)
@@ -80,6 +115,16 @@ class ReferenceTarget(Target):
     @classmethod
     def read_injections(cls, machine_directory: Path) -> bytes:
         return read_injections(machine_directory)
+
+    async def _find_groups(self, servers: Sequence[int]) -> dict[int, Membership]:
+        """Return the groups that were last seen on exactly `servers`, by group index."""
+        if set(servers) not in map(set, self._replica_sets):
+            await self.get_placement()
+        return {
+            index: await retry_until_available(partial(self._memberships.load_membership, index))
+            for index, replica_set in enumerate(self._replica_sets)
+            if set(replica_set) == set(servers)
+        }
 
     def _create_session(self, client_index: int, session_id: int) -> ReferenceSession:
         context, workload = self.context, self.context.spec.scenario.workload
