@@ -27,7 +27,8 @@ def test_bug_free_store_is_pending_in_the_heal_window_and_then_passes(tmp_path):
     assert run_command("check", run.directory).returncode == 0
 
 
-@pytest.mark.parametrize("bug", DEFAULT_PROBABILITIES)
+# lost_move needs a move; see test_rebalancing.py.
+@pytest.mark.parametrize("bug", [bug for bug in DEFAULT_PROBABILITIES if bug != "lost_move"])
 def test_bug_is_reported_with_evidence_on_injected_blocks_only(bug, tmp_path):
     with Run(tmp_path).start("--bug", bug) as run:
         run.wait_for_verdict("fail")

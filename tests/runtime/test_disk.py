@@ -88,6 +88,15 @@ def test_power_loss_reverts_a_suffix_of_the_directory_changes(tmp_path):
     assert sorted(outcomes, key=len) == [{}, {"a": NEW}, {"a": OLD, "b": NEW}]
 
 
+def test_synced_file_is_lost_without_a_sync_of_its_directory(tmp_path):
+    def create(disk, directory):
+        file = disk.open_file(directory / "a", create=True)
+        file.write(0, NEW)
+        file.sync()
+
+    assert sorted(collect_outcomes(tmp_path, create), key=len) == [{}, {"a": NEW}]
+
+
 def test_sync_covers_the_changes_of_a_killed_process(tmp_path):
     def restart_and_sync(disk, directory):
         create_synced_file(disk, directory / "a", OLD).write(0, NEW)

@@ -15,7 +15,7 @@ from msgspec import Struct, msgpack
 
 from stamphunt.filestore.data_files import NO_SPACE_ERRORS, DataFiles, split_blocks
 from stamphunt.filestore.failure_detector import wait_for_event
-from stamphunt.filestore.messages import Change, Extent
+from stamphunt.filestore.messages import Change, Extent, Trim
 from stamphunt.filestore.options import parse_options
 from stamphunt.filestore.replica_state import ReplicaState
 from stamphunt.filestore.topology import REPLICA_COUNT, GroupTopology
@@ -89,6 +89,9 @@ class Storage:
         if group_index not in self.replicas:
             await _retry_while_full(partial(self.files.create_files, [group_index]))
             self.replicas[group_index] = ReplicaState()
+            # Without a record, a restart would not start a group that has never been written.
+            change = Change(group_index, Trim.NONE, [], {})
+            await self._enqueue_record(change, _ENCODER.encode(change))
 
     async def remove_replica(self, group_index: int) -> None:
         """Free the space of a replica that has moved. After a crash it may have to be repeated."""

@@ -151,7 +151,8 @@ class Disk:
         if create and not path.exists():
             if self.is_over_quota():
                 raise _create_quota_error(self)
-            descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o644)
+            with self._record_change("create", path):
+                descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o644)
         else:
             descriptor = os.open(path, os.O_RDWR)
         return (VolatileFile if self.volatile else File)(self, descriptor)

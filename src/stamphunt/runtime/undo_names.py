@@ -33,6 +33,8 @@ class NameUndoLog:
         self._directory = directory
         self._lock = threading.Lock()
         self._changes: dict[int, _NameChange] | None = None  # by number, in order
+        self._last_number = 0
+        self._last_numbers: dict[Path, int] = {}  # by directory: its latest change
 
     @contextmanager
     def record_change(
@@ -43,9 +45,9 @@ class NameUndoLog:
         if old_path is not None:
             change.old_path = str(old_path.relative_to(self._root))
         with self._lock:
-            changes = self._load_changes()
-            number = next(reversed(changes), 0) + 1
-            changes[number] = change
+            self._load_changes()
+            number = self._last_number + 1
+            self._add_change(number, change)
             try:
                 self._get_link_path(number).unlink(missing_ok=True)
                 if path.is_file():
@@ -58,22 +60,18 @@ class NameUndoLog:
 
     @contextmanager
     def commit_changes(self, directory: Path) -> Iterator[None]:
-        """Commit the changes in `directory` once the body has synced it. Others wait for that."""
-        relative = directory.relative_to(self._root)
+        """Once the body has synced `directory`, commit the changes that it had before."""
         with self._lock:
-            yield
-            changes = self._load_changes()
-            last_number = max(
-                (
-                    number
-                    for number, change in changes.items()
-                    for path in (change.path, change.old_path)
-                    if path and (os.path.dirname(path) or ".") == str(relative)
-                ),
-                default=0,
-            )
-            for number in [number for number in changes if number <= last_number]:
+            self._load_changes()
+            last_number = self._last_numbers.get(directory, 0)
+        yield
+        with self._lock:
+            while (number := next(iter(self._load_changes()), None)) and number <= last_number:
                 self._forget_change(number)
+            if self._last_numbers.get(directory) == last_number:
+                del self._last_numbers[directory]
+            if not self._changes:
+                self._last_numbers.clear()
 
     def undo_changes(self, random: Random) -> None:
         """Revert all uncommitted changes, or a random suffix of them."""
@@ -106,8 +104,14 @@ class NameUndoLog:
             for number in sorted(map(int, filter(str.isdigit, os.listdir(self._directory)))):
                 with suppress(DecodeError):  # the process was killed before the change
                     record = (self._directory / str(number)).read_bytes()
-                    self._changes[number] = json.decode(record, type=_NameChange)
+                    self._add_change(number, json.decode(record, type=_NameChange))
         return self._changes
+
+    def _add_change(self, number: int, change: _NameChange) -> None:
+        self._load_changes()[number] = change
+        self._last_number = number
+        for path in filter(None, (change.path, change.old_path)):
+            self._last_numbers[(self._root / path).parent] = number
 
     def _forget_change(self, number: int) -> None:
         del self._load_changes()[number]
