@@ -32,6 +32,15 @@ def test_command_moves_replicas_between_distinct_machines(name, victim_counts, s
     assert all(len({MACHINES[server] for server in servers}) == 3 for servers in plan.groups)
 
 
+@pytest.mark.parametrize("server_count", [4, 5, 9])
+def test_rebalance_moves_a_replica_in_an_even_store(server_count):
+    machines = [0] * server_count
+    plan = PlacementPlan(0, assign_groups(machines))
+    for seed in range(50):
+        moved = PlacementPlanner(plan, machines, seed).apply_command("rebalance", 3)
+        assert set(count_replicas(moved).values()) == {3}
+
+
 def test_any_sequence_of_commands_keeps_three_servers_per_group():
     random, plan = Random(1), INITIAL_PLAN
     for name in ["remove_server"] * 50 + random.choices(COMMANDS, k=500):

@@ -70,12 +70,13 @@ class PlacementPlanner:
 
     def _add_server(self, server: int) -> None:
         """A spare takes replicas from the fullest servers: `server`, if that is a spare."""
-        if not (spares := self._list_spares()):
-            return
-        added = server if server in spares else spares[0]
+        if spares := self._list_spares():
+            self._fill_server(server if server in spares else spares[0], self._groups)
+
+    def _fill_server(self, added: int, groups: list[list[int]]) -> None:
         while moves := [
             (group, source, added)
-            for group in self._groups
+            for group in groups
             for source in group
             if added not in group and self._replica_counts[source] > self._replica_counts[added] + 1
         ]:
@@ -96,10 +97,11 @@ class PlacementPlanner:
 
     def _rebalance_server(self, server: int) -> None:
         """`server` passes its replicas to the emptiest servers, and takes some of the fullest."""
-        if self._replica_counts[server]:
+        if former_groups := self._list_groups(server):
             self._remove_server(server)
             if not self._replica_counts[server]:
-                self._add_server(server)
+                left = self._random.choice(former_groups)
+                self._fill_server(server, [group for group in self._groups if group is not left])
 
     def _list_spares(self) -> list[int]:
         return [s for s in range(len(self._machine_indexes)) if not self._replica_counts[s]]
