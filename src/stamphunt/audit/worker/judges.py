@@ -109,6 +109,14 @@ class Judges:
         shards = await self.search_shards(
             scope.clip(0, end), generation, limit, None, excludes_holes, traffic
         )
+        # Dense blocks are in few regions, whose shards reach `limit` long before the others.
+        dense_count = -(-written_count // self._layout.region_blocks)
+        ends = sorted(shard.end for shard in shards)
+        if 2 * dense_count < len(shards) and ends[0] < end:
+            end, limit = min(end, ends[dense_count]), written_count // dense_count
+            shards = await self.search_shards(
+                scope.clip(0, end), generation, limit, None, excludes_holes, traffic
+            )
         end = min(end, *(shard.end for shard in shards))
         scope = scope.clip(0, end)
         if not excludes_holes:
