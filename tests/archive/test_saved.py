@@ -191,7 +191,7 @@ def test_explain_reports_a_damaged_checkpoint(run_copy):
 def test_unfinished_run_gets_a_clear_message(run_copy):
     shutil.rmtree(run_copy / "history")
     (run_copy / "verdict.json").unlink()
-    with pytest.raises(ConfigurationError, match=r"no saved history.*--resume"):
+    with pytest.raises(ConfigurationError, match=r"no saved history.*stamphunt finish"):
         check_saved_run(run_copy)
 
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from stamphunt.audit.worker import reporter
+from stamphunt.audit.evidence import reporter
 from stamphunt.coordinator.warnings import describe_unconfirmed_faults, describe_weak_settings
 from stamphunt.findings.ledger import BriefFindings, FindingLedger
 from stamphunt.findings.verdict import count_planned_writes, decide_verdict
@@ -83,7 +83,7 @@ SHORTFALLS = {
     "no effect": change_part("faults", effective_count=0),
     "the hook failed": change_part("faults", errors=["the hook failed"]),
     "max_stall_fraction": change_part("faults", stall_seconds=21.0),
-    "max_lost_outcome_fraction": change_part("history", operations_without_outcome=6001),
+    "only 10,000 of 60,000": change_part("history", operations_without_outcome=50_000),
     "operations have narrow": change_part("history", bounds=BoundCounts(narrow=4, wide=5)),
     "during faults have narrow": change_part("load", bounds_during_faults=BoundCounts(wide=5)),
     "a gap": change_part("history", gaps=["a gap"]),

@@ -82,10 +82,14 @@ def _add_host_config(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def _add_machine_options(parser: argparse.ArgumentParser) -> None:
+def _add_cluster(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--cluster", type=Path, metavar="FILE", help="use the machines of this cluster file"
     )
+
+
+def _add_machine_options(parser: argparse.ArgumentParser) -> None:
+    _add_cluster(parser)
     _add_host_config(parser)
 
 
@@ -128,6 +132,24 @@ def _add_run_commands(commands: _Commands) -> None:
         metavar="FILE",
         help="prefer the fault sequences that this verdict.json or campaign.json did not cover",
     )
+    run.add_argument(
+        "--continue-from",
+        type=Path,
+        metavar="DIR",
+        help="verify the files of this finished run, then go on writing to them",
+    )
+
+    finish = commands.add(
+        "finish", "runs:end_run", "end the load of a running or stopped run, and print its verdict"
+    )
+    finish.add_argument("directory", type=Path, metavar="DIR", help=_RUN_HELP)
+    _add_machine_options(finish)
+
+    clean = commands.add(
+        "clean", "runs:remove_run_data", "remove a run's files from the store and the nodes"
+    )
+    clean.add_argument("directory", type=Path, metavar="DIR", help=_RUN_HELP)
+    _add_cluster(clean)
 
     status = commands.add("status", "status:show_status", "print the verdict so far")
     status.add_argument("location", type=Path, metavar="DIR", help=_LOCATION_HELP)

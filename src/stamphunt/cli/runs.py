@@ -1,4 +1,4 @@
-"""`stamphunt run` and `stamphunt verify`."""
+"""`stamphunt run`, `finish`, `verify` and `clean`."""
 
 import contextlib
 import gc
@@ -8,7 +8,8 @@ import shutil
 import sys
 import time
 from argparse import Namespace
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 
 from msgspec import Struct, field
@@ -19,7 +20,6 @@ from stamphunt.cli.scenarios import resolve_scenario
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.fault_coverage import FaultCoverage
 from stamphunt.model.output_files import FINDINGS_FILE, REPORT_FILE, VERIFY_DIRECTORY
-from stamphunt.model.scenario import Scenario
 from stamphunt.model.stored_json import read_json
 from stamphunt.model.verdict import EXIT_CODES, Verdict
 from stamphunt.report.causes import describe_kinds, summarize_kinds
@@ -31,39 +31,51 @@ _RUNS_DIRECTORY = Path("stamphunt-runs")
 
 
 def start_run(arguments: Namespace) -> int:
-    directory = select_output_directory(arguments)
+    if arguments.resume:
+        return _resume_run(arguments)
     with _suspend_garbage_collection():
-        scenario = _get_scenario(arguments)  # imports the adapter
-        from stamphunt.deployment.commands import run_scenario  # slow; input errors come first
-    earlier_coverage = _read_coverage(arguments.earlier_coverage)
-    print_message(f"output directory: {directory}")
-    with show_progress() as on_status:
-        verdict = run_scenario(
-            scenario,
-            directory,
-            resume=arguments.resume,
-            cluster_file=arguments.cluster,
-            host_config=arguments.host_config,
-            on_status=on_status,
-            label=arguments.label,
-            earlier_coverage=earlier_coverage,
+        scenario = resolve_scenario(  # imports the adapter
+            "quick" if arguments.scenario is None else arguments.scenario,
+            seed=arguments.seed,
+            duration=arguments.duration,
+            bugs=arguments.bug,
         )
-    return _print_result(verdict, directory, directory, arguments.json)
+        from stamphunt.deployment.commands import run_scenario  # slow; input errors come first
+    command = partial(
+        run_scenario,
+        scenario,
+        label=arguments.label,
+        earlier_coverage=_read_coverage(arguments.earlier_coverage),
+        earlier_directory=arguments.continue_from,
+    )
+    directory = select_output_directory(arguments)
+    print_message(f"output directory: {directory}")
+    return _run_command(command, arguments, directory, directory)
+
+
+def end_run(arguments: Namespace) -> int:
+    with _suspend_garbage_collection():
+        from stamphunt.deployment.commands import finish_run
+    return _run_command(finish_run, arguments, arguments.directory, arguments.directory)
 
 
 def verify_store(arguments: Namespace) -> int:
     with _suspend_garbage_collection():
         from stamphunt.deployment.commands import verify_run
-
     directory = arguments.directory
-    with show_progress() as on_status:
-        verdict = verify_run(
-            directory,
-            cluster_file=arguments.cluster,
-            host_config=arguments.host_config,
-            on_status=on_status,
-        )
-    return _print_result(verdict, directory, directory / VERIFY_DIRECTORY, arguments.json)
+    return _run_command(verify_run, arguments, directory, directory / VERIFY_DIRECTORY)
+
+
+def remove_run_data(arguments: Namespace) -> int:
+    with _suspend_garbage_collection():
+        from stamphunt.deployment.cleaning import clean_run
+    result = clean_run(arguments.directory, arguments.cluster)
+    if arguments.json:
+        print_json(result)
+    else:
+        store = f"{result.store_directory} from the store, and " if result.store_directory else ""
+        print_lines([f"Removed {store}the nodes' data. The reports and the history remain."])
+    return 0
 
 
 def select_output_directory(arguments: Namespace) -> Path:
@@ -72,6 +84,32 @@ def select_output_directory(arguments: Namespace) -> Path:
     if arguments.resume:
         raise ConfigurationError("--resume needs the --output-directory of the stopped run")
     return _RUNS_DIRECTORY / f"{time.strftime('%Y%m%d-%H%M%S')}-{os.getpid()}"
+
+
+def _resume_run(arguments: Namespace) -> int:
+    directory = select_output_directory(arguments)
+    overrides = (arguments.scenario, arguments.seed, arguments.duration, arguments.continue_from)
+    if arguments.bug or any(value is not None for value in overrides):
+        print_message(
+            "warning: --resume continues with the run's saved scenario, and ignores SCENARIO, "
+            "--bug, --seed, --duration and --continue-from"
+        )
+    with _suspend_garbage_collection():
+        from stamphunt.deployment.commands import resume_run
+    return _run_command(resume_run, arguments, directory, directory)
+
+
+def _run_command(
+    command: Callable[..., Verdict], arguments: Namespace, directory: Path, results: Path
+) -> int:
+    with show_progress() as on_status:
+        verdict = command(
+            directory,
+            cluster_file=arguments.cluster,
+            host_config=arguments.host_config,
+            on_status=on_status,
+        )
+    return _print_result(verdict, directory, results, arguments.json)
 
 
 @contextlib.contextmanager
@@ -83,23 +121,6 @@ def _suspend_garbage_collection() -> Iterator[None]:
     finally:
         gc.freeze()
         gc.enable()
-
-
-def _get_scenario(arguments: Namespace) -> Scenario | None:
-    if not arguments.resume:
-        return resolve_scenario(
-            "quick" if arguments.scenario is None else arguments.scenario,
-            seed=arguments.seed,
-            duration=arguments.duration,
-            bugs=arguments.bug,
-        )
-    overrides = (arguments.scenario, arguments.seed, arguments.duration)
-    if arguments.bug or any(value is not None for value in overrides):
-        print_message(
-            "warning: --resume continues with the run's saved scenario, and ignores SCENARIO, "
-            "--bug, --seed and --duration"
-        )
-    return None
 
 
 class _CoverageFile(Struct):
@@ -123,6 +144,8 @@ def _print_result(verdict: Verdict, directory: Path, results: Path, as_json: boo
         if finding.expected_stamps:  # a block past the end of its file has no history
             command = ["explain", str(directory), finding.file, str(finding.block)]
             next_steps.append(f"Next:    {shlex.join([*_get_program(), *command])}")
+    if verdict.phase != "done" and results == directory:
+        next_steps.append(f"Finish:  {shlex.join([*_get_program(), 'finish', str(directory)])}")
     print_lines([*lines, "", *describe_verdict(verdict), "", *next_steps])
     return EXIT_CODES[verdict.verdict]
 

@@ -8,9 +8,17 @@ from stamphunt.agent import protocol
 from stamphunt.coordinator.components import Components
 from stamphunt.coordinator.evidence import EvidenceCollector
 from stamphunt.coordinator.external_faults import record_external_fault
-from stamphunt.coordinator.phases import Activity, Job, PhaseMachine, Step, get_outage_timeout
+from stamphunt.coordinator.phases import (
+    Activity,
+    Job,
+    PhaseMachine,
+    Step,
+    describe_excessive_stalls,
+    get_outage_timeout,
+)
 from stamphunt.coordinator.publisher import Publisher
 from stamphunt.coordinator.result_files import ResultFiles
+from stamphunt.coordinator.startup import load_coordinator_state
 from stamphunt.coordinator.state import STATE_KEY, CoordinatorState
 from stamphunt.coordinator.steps import StepRunner, run_in_background
 from stamphunt.coordinator.watchdog import ServiceProbe
@@ -55,7 +63,7 @@ class Coordinator:
 
     async def _load_run(self) -> None:
         context = self._context
-        state = await self._stored_state.load_value()
+        state = await load_coordinator_state(context, self._stored_state, self._is_verify)
         await self._timeline.load()
         self._components = components = Components(context, self._timeline, self._is_verify)
         job: Job = "archive" if self._files.has_final_verdict() else "run"
@@ -88,10 +96,17 @@ class Coordinator:
         task = asyncio.create_task(save_and_run())
         try:
             while not (await asyncio.wait([task], timeout=_TICK_SECONDS))[0]:
-                if probe.failure and Activity.WATCHDOG in self._activities:
-                    machine.give_up(probe.failure)
+                now, stall_seconds = (
+                    self._timeline.get_time(),
+                    self._timeline.health.get_stall_seconds(),
+                )
+                failure = probe.failure or describe_excessive_stalls(
+                    self._context.spec, now, stall_seconds
+                )
+                if failure and Activity.WATCHDOG in self._activities:
+                    machine.give_up(failure)
                     return
-                if machine.advance_time(self._timeline.get_time(), self._runner.get_progress(step)):
+                if machine.advance_time(now, self._runner.get_progress(step)):
                     logger.warning("gave up %s", machine.describe_wait(0))
                     machine.expire_step()
                     if step == Step.ARCHIVE:

@@ -1,7 +1,5 @@
 """Collects a run's evidence from the coordinator's components."""
 
-from collections.abc import Sequence
-
 from msgspec import structs
 
 from stamphunt.coordinator.components import Components
@@ -17,7 +15,6 @@ from stamphunt.model.evidence import (
     ProbeEvidence,
     RunEvidence,
 )
-from stamphunt.model.timeline import FaultEvent
 
 
 class EvidenceCollector:
@@ -90,23 +87,10 @@ class EvidenceCollector:
         """Its cost grows with the number of events."""
         if self._machine.job == "verify":
             return None
-        events: Sequence[FaultEvent] = self._components.timeline.get_events()
-        scenario = self._components.context.spec.scenario
-        return FaultEvidence(
-            planned_count=sum(event.planned for event in events),
-            carried_out_count=sum(event.planned and event.confirmed for event in events),
-            effective_count=sum(
-                event.role in ("server", "metadata") and event.confirmed and event.block_writes > 0
-                for event in events
-            ),
-            expects_effect=any(fault.role == "server" for fault in scenario.faults),
-            errors=[
-                f"fault {event.action} on {event.node} failed: {event.error}"
-                for event in events
-                if event.error
-            ],
-            stall_seconds=self._components.timeline.health.get_stall_seconds(),
-        )
+        state, now = self._machine.state, self._components.timeline.get_time()
+        # The other phases have no planned length, so their faults count once they were started.
+        load_seconds = state.get_seconds_between("load", "drain", now)
+        return self._components.injector.get_evidence({"load": load_seconds})
 
     def _describe_history_gaps(self) -> list[str]:
         shards = sorted(self._components.watchdog.lost_shards)

@@ -32,6 +32,7 @@ class Step(StrEnum):
 
     CONTACT_MACHINES = "the machines to answer"
     CONTACT_JUDGES = "the judges to start"
+    CHECK_JOURNAL = "the journal to be compared with the saved history"
     CREATE_FILES = "the files and the preflight check"
     PREFILL = "the prefill"
     GET_PLACEMENT = "the store's placement"
@@ -68,7 +69,7 @@ def _list_steps(first: Step, last: Step) -> list[Step]:
 
 
 _ACTIVITY_STEPS = {
-    Activity.WATCHDOG: _list_steps(Step.CREATE_FILES, Step.PROBE),
+    Activity.WATCHDOG: _list_steps(Step.CHECK_JOURNAL, Step.PROBE),
     Activity.FAULTS_AND_FINDINGS: _list_steps(Step.CREATE_FILES, Step.PROBE),
     Activity.LOAD_CONTROL: _list_steps(Step.CONNECT_CLIENTS, Step.DRAIN),
     Activity.AUDIT_ROUNDS: _list_steps(Step.LOAD, Step.CLOSE_WRITERS),
@@ -110,15 +111,28 @@ def get_outage_timeout(spec: RunSpec) -> float:
     return _OUTAGE_MARGIN_SECONDS + max(durations, default=0.0)
 
 
+def describe_excessive_stalls(spec: RunSpec, run_seconds: float, stall_seconds: float) -> str:
+    """Return a reason to give up, if there is one. Stalls extend heal deadlines without bound."""
+    limit = spec.scenario.verdict.max_stall_fraction
+    planned_seconds = spec.scenario.duration + spec.contract.heal_window
+    if stall_seconds <= limit * max(run_seconds, planned_seconds) + _OUTAGE_MARGIN_SECONDS:
+        return ""
+    return (
+        f"a server's machine was stalled for {stall_seconds:.0f} s, "
+        f"far beyond verdict.max_stall_fraction = {limit}"
+    )
+
+
 def plan_steps(job: Job, phase: RunPhase) -> list[Step]:
     """Return the steps of a coordinator that finds the run in `phase`. Each can be repeated."""
     match job, phase:
         case "archive", _:
             steps = [Step.ARCHIVE]
         case "verify", _:
-            steps = [Step.CONTACT_JUDGES, Step.HEAL, Step.AUDIT, Step.JUDGE, Step.WRITE_VERDICT]
+            steps = [Step.CONTACT_JUDGES, Step.CHECK_JOURNAL]
+            steps += [Step.HEAL, Step.AUDIT, Step.JUDGE, Step.WRITE_VERDICT]
         case _, "starting":
-            steps = _list_steps(Step.CONTACT_JUDGES, Step.ARCHIVE)
+            steps = [Step.CONTACT_JUDGES, *_list_steps(Step.CREATE_FILES, Step.ARCHIVE)]
         case _, "prefill":
             steps = _list_steps(Step.PREFILL, Step.ARCHIVE)
         case _, "load":

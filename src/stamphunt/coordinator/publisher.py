@@ -21,6 +21,7 @@ from stamphunt.coordinator.status import (
 from stamphunt.coordinator.warnings import (
     describe_lost_hosts,
     describe_paused_load,
+    describe_stalls,
     describe_unconfirmed_faults,
     describe_weak_settings,
 )
@@ -29,7 +30,7 @@ from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.store import MetadataUnavailableError
 from stamphunt.model.evidence import FaultEvidence, RunEvidence
 from stamphunt.model.findings import FindingGroup
-from stamphunt.model.output_files import FINDINGS_FILE, INJECTIONS_FILE
+from stamphunt.model.output_files import FINDINGS_FILE, INJECTIONS_FILE, REPLAY_FILE
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.model.verdict import ARCHIVE_PENDING, Verdict
 from stamphunt.runtime.disk import replace_file
@@ -106,16 +107,15 @@ class Publisher:
         components, directory = self._components, self._files.directory
         self._is_final.set()
         cpu_usage = await components.monitor.get_cpu_usage()
-        adapter = load_adapter(self._spec.scenario.target.adapter)
-        if adapter.logs_injections and self._machine.job == "run":
-            injections = await components.monitor.collect_injections()
-            with contextlib.suppress(OSError):
-                replace_file(directory / INJECTIONS_FILE, injections)
+        if self._machine.job == "run":
+            await self._write_run_files()
         evidence = self._evidence.build_evidence(self._evidence.build_fault_evidence())
         verdict = self._build_verdict(evidence, list(components.timeline.get_events()))
         verdict.timings.checker_cpu_seconds = round(cpu_usage.checker_seconds, 2)
         verdict.timings.target_cpu_seconds = round(cpu_usage.target_seconds, 2)
         verdict.waiting_for = ""
+        if self._machine.job == "run":
+            verdict.fault_coverage = components.injector.get_coverage()
         if self._machine.job == "run" and verdict.phase == "done":
             verdict.archive_error = ARCHIVE_PENDING
         try:
@@ -137,6 +137,14 @@ class Publisher:
         if verdict.archive_error != archive_error:
             with contextlib.suppress(OSError):
                 self._files.write_verdict(structs.replace(verdict, archive_error=archive_error))
+
+    async def _write_run_files(self) -> None:
+        contents = {REPLAY_FILE: self._components.injector.format_replay().encode()}
+        if load_adapter(self._spec.scenario.target.adapter).logs_injections:
+            contents[INJECTIONS_FILE] = await self._components.monitor.collect_injections()
+        for name, data in contents.items():
+            with contextlib.suppress(OSError):  # the verdict does not need them
+                replace_file(self._files.directory / name, data)
 
     async def _repeat_work(self, work: Callable[[], None]) -> None:
         while not self._is_final.is_set():
@@ -184,6 +192,7 @@ class Publisher:
             *describe_weak_settings(self._spec),
             *describe_paused_load(statistics.paused_seconds, timings.load_seconds),
             *describe_lost_hosts(evidence.drain),
+            *describe_stalls(components.timeline.health.get_stall_seconds()),
             *machine.warnings,
             *audit.warnings,
             *components.monitor.get_warnings(),

@@ -14,6 +14,8 @@ from stamphunt.coordinator.lost_hosts import select_lost_hosts
 from stamphunt.coordinator.phases import Activity, PhaseMachine, Step, StepProgress
 from stamphunt.coordinator.probes import ClosingProbes
 from stamphunt.coordinator.publisher import Publisher
+from stamphunt.coordinator.startup import compare_journal_with_archive
+from stamphunt.coordinator.waived_faults import record_healed_positions
 from stamphunt.model.evidence import DrainEvidence
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.verdict import RunPhase
@@ -66,10 +68,13 @@ class StepRunner:
             case Step.CONTACT_JUDGES:
                 async with run_in_background(components.monitor.watch_startup()):
                     await self._wait_for_judges_to_listen()
+            case Step.CHECK_JOURNAL:
+                await compare_journal_with_archive(self._context, components.journal)
             case Step.CREATE_FILES:
                 async with run_in_background(components.monitor.watch_startup()):
                     await components.target.prepare()
             case Step.PREFILL:
+                await components.watchdog.reader.load_baselines()
                 async with run_in_background(self._inject_faults("prefill")):
                     await run_prefill(
                         self._context,
@@ -117,7 +122,10 @@ class StepRunner:
             case Activity.WATCHDOG:
                 await components.watchdog.run()
             case Activity.FAULTS_AND_FINDINGS:
-                async with run_in_background(components.collector.run()):
+                positions = record_healed_positions(
+                    self._context.spec.scenario, components.timeline, components.history
+                )
+                async with run_in_background(components.collector.run(), positions):
                     await components.injector.run()
             case Activity.LOAD_CONTROL:
                 await self._load.run()

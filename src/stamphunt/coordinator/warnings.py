@@ -12,7 +12,9 @@ def describe_unconfirmed_faults(faults: Sequence[FaultEvent]) -> list[str]:
     return [
         f"fault {event.action} on {event.node} was scheduled, but never confirmed"
         for event in faults
-        if event.planned and not (event.confirmed or event.error or event.end_seconds is None)
+        if event.planned
+        and not event.skipped
+        and not (event.confirmed or event.error or event.end_seconds is None)
     ]
 
 
@@ -34,6 +36,14 @@ def describe_weak_settings(spec: RunSpec) -> list[str]:
     if spec.scenario.workload.read_fraction == 1 and not spec.layout.prefill_blocks:
         warnings.append("workload.read_fraction = 1 without a prefill, so no block is written")
     return warnings
+
+
+def describe_stalls(stall_seconds: float) -> list[str]:
+    if not stall_seconds:
+        return []
+    return [
+        f"a server's machine was stalled for {stall_seconds:.1f} s, which extended heal windows"
+    ]
 
 
 def describe_lost_hosts(drain: DrainEvidence | None) -> list[str]:

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 
+from stamphunt.coordinator.baseline import ShardStatusReader
 from stamphunt.coordinator.phases import get_outage_timeout
 from stamphunt.judge.client import HistoryClient, ShardStatus
 from stamphunt.metadata.retry import retry_until_available
@@ -65,6 +66,7 @@ class Watchdog:
         self._history = history
         self._get_time = asyncio.get_running_loop().time
         self._refreshed_at = self._get_time()
+        self.reader = ShardStatusReader(context, history)
         self.probe = ServiceProbe(get_outage_timeout(context.spec))
         self.shards: list[ShardStatus] = []
         self.lost_shards: set[int] = set()  # where records are lost
@@ -78,7 +80,7 @@ class Watchdog:
 
     async def refresh_shards(self) -> None:
         shards = range(self._context.spec.layout.shard_count)
-        self.shards = await asyncio.gather(*map(self._history.get_status, shards))
+        self.shards = await self.reader.read_statuses()
         self.lost_shards.update(index for index in shards if self.shards[index].history_lost)
         self._refreshed_at = self._get_time()
 

@@ -1,8 +1,9 @@
 """The etcd keys through which the machines of a cluster learn which run to take part in."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
-from contextlib import closing
+import secrets
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import closing, contextmanager
 from typing import TypeVar
 
 from msgspec import Struct, msgpack
@@ -27,6 +28,12 @@ class Announcement(Struct):
     # After the run, machines keep only the history nodes up, which answer `explain`.
     is_running: bool
     is_verify: bool = False
+    cleaning_id: int = 0  # if not 0, the machines remove the run's data; random for each request
+
+
+class CleaningReport(Struct):
+    is_done: bool
+    error: str = ""
 
 
 class Announcer:
@@ -49,12 +56,42 @@ class Announcer:
 
     def announce_run(self, spec: RunSpec, is_running: bool, is_verify: bool = False) -> None:
         run_id = spec.layout.run_id
-        announcement = Announcement(run_id, is_running, is_verify)
-        self._retry_request(lambda: self._store.put(f"{run_id:016x}/spec", msgpack.encode(spec)))
-        self._retry_request(lambda: self._store.put(_KEY, msgpack.encode(announcement)))
+        self._put_value(f"{run_id:016x}/spec", spec)
+        self._put_value(_KEY, Announcement(run_id, is_running, is_verify))
+
+    @contextmanager
+    def announce_cleaning(self, spec: RunSpec) -> Iterator[None]:
+        """Afterwards, another run that was the cluster's last one is announced again."""
+        run_id, previous = spec.layout.run_id, self.read_announcement()
+        self._retry_request(lambda: self._store.delete_prefix(f"{run_id:016x}/cleaning/"))
+        self._put_value(f"{run_id:016x}/spec", spec)
+        self._put_value(_KEY, Announcement(run_id, False, cleaning_id=1 + secrets.randbits(62)))
+        try:
+            yield
+        finally:
+            if previous and previous.run_id != run_id:
+                self._put_value(_KEY, previous)
+            else:
+                self._retry_request(lambda: self._store.delete(_KEY))
+
+    def report_cleaning(self, run_id: int, machine_name: str, report: CleaningReport) -> None:
+        self._put_value(f"{run_id:016x}/cleaning/{machine_name}", report)
+
+    def read_cleaning_reports(self, run_id: int) -> dict[str, CleaningReport]:
+        prefix = f"{run_id:016x}/cleaning/"
+        return {
+            key.removeprefix(prefix): msgpack.decode(entry.value, type=CleaningReport)
+            for key, entry in self._retry_request(lambda: self._store.get_prefix(prefix)).items()
+        }
+
+    def delete_run_keys(self, run_id: int) -> None:
+        self._retry_request(lambda: self._store.delete_prefix(f"{run_id:016x}/"))
 
     def close(self) -> None:
         self._store.close()
+
+    def _put_value(self, key: str, value: object) -> None:
+        self._retry_request(lambda: self._store.put(key, msgpack.encode(value)))
 
     def _retry_request(self, request: Callable[[], Awaitable[T]]) -> T:
         last_error = "no reply"

@@ -7,12 +7,15 @@ import os
 import select
 import signal
 import sys
+from collections.abc import Callable
+from contextlib import closing
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 from stamphunt.agent import protocol
 from stamphunt.agent.spawner import set_parent_death_signal
-from stamphunt.deployment.announcement import Announcement, Announcer
+from stamphunt.deployment.announcement import Announcement, Announcer, CleaningReport
+from stamphunt.deployment.cleaning import clean_machine
 from stamphunt.deployment.cluster_file import Cluster, load_cluster
 from stamphunt.deployment.machine import MachineRun
 from stamphunt.deployment.machine_agent import run_agent
@@ -89,17 +92,39 @@ def _start_agent(
         cluster=cluster,
         is_verify=announcement.is_verify,
     )
+    if announcement.cleaning_id:
+        _start_process(_clean_machine, run, cluster).join()
+        return None
     state = "running" if announcement.is_running else "ended"
     logger.info(
         "run %016x is %s; data and logs are in %s", spec.layout.run_id, state, run.directory
     )
     if not announcement.is_running and run.index not in spec.machine_indexes["checker"]:
         return None
-    agent = multiprocessing.get_context("fork").Process(
-        target=_run_machine, args=(run, config, announcement.is_running)
-    )
-    agent.start()
-    return agent
+    return _start_process(_run_machine, run, config, announcement.is_running)
+
+
+def _start_process(function: Callable[..., None], *arguments: object) -> BaseProcess:
+    def run_child() -> None:
+        set_parent_death_signal(signal.SIGTERM)
+        for number in STOP_SIGNALS:
+            signal.signal(number, signal.SIG_DFL)
+        function(*arguments)
+
+    process = multiprocessing.get_context("fork").Process(target=run_child)
+    process.start()
+    return process
+
+
+def _clean_machine(run: MachineRun, cluster: Cluster) -> None:
+    name, error_text = run.spec.machine_names[run.index], ""
+    with closing(Announcer(cluster)) as announcer:
+        announcer.report_cleaning(run.spec.layout.run_id, name, CleaningReport(is_done=False))
+        try:
+            clean_machine(run)
+        except (ConfigurationError, OSError) as error:
+            error_text = str(error)
+        announcer.report_cleaning(run.spec.layout.run_id, name, CleaningReport(True, error_text))
 
 
 def _stop_agent(agent: BaseProcess | None) -> None:
@@ -109,9 +134,6 @@ def _stop_agent(agent: BaseProcess | None) -> None:
 
 
 def _run_machine(run: MachineRun, config: HostConfig, is_running: bool) -> None:
-    set_parent_death_signal(signal.SIGTERM)
-    for number in STOP_SIGNALS:
-        signal.signal(number, signal.SIG_DFL)
     has_services = bool(load_adapter(run.spec.scenario.target.adapter).services)
     try:
         run.directory.mkdir(parents=True, exist_ok=True)

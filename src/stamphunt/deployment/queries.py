@@ -40,7 +40,7 @@ def read_cluster_status(cluster_file: Path) -> Verdict:
         return msgpack.decode(entry.value, type=Verdict)
 
     status = query_run(run, read_entry)
-    return status if is_running or status.phase == "done" else mark_as_stopped(status)
+    return status if is_running else mark_as_stopped(status)
 
 
 def record_fault(location: Path, begin: bool, server: str) -> FaultEvent:

@@ -6,11 +6,17 @@ from stamphunt.model.output_files import VERDICT_FILE
 from stamphunt.model.verdict import Verdict
 from stamphunt.runtime.run_directory import get_running_pid, read_verdict
 
-NOT_RUNNING_REASON = "the run stopped before its verdict; continue it with `stamphunt run --resume`"
+NOT_RUNNING_REASON = (
+    "the run stopped before its verdict; get one for the load so far with `stamphunt finish`, "
+    "or continue it with `stamphunt run --resume`"
+)
 
 
-def mark_as_stopped(status: Verdict) -> Verdict:
-    status.reasons = [NOT_RUNNING_REASON, *status.reasons]
+def mark_as_stopped(status: Verdict, reason: str = NOT_RUNNING_REASON) -> Verdict:
+    if status.phase == "done":
+        return status
+    status.waiting_for = ""
+    status.reasons = [reason, *status.reasons]
     if status.verdict != "fail":
         status.verdict = "inconclusive"
     return status

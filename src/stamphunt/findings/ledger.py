@@ -10,6 +10,7 @@ import numpy as np
 from msgspec import Struct, json, structs
 
 from stamphunt.findings.pair_set import PairSet
+from stamphunt.findings.waivers import WaiverSet
 from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.content import PREFILL_STAMP
 from stamphunt.model.findings import (
@@ -37,6 +38,7 @@ class _Cause(NamedTuple):
     kind: FindingKind
     source: FindingSource
     servers: tuple[str, ...]
+    waiver: str | None
 
 
 class BriefFindings(Struct):
@@ -58,6 +60,7 @@ class _CauseCounts:
     count: int = 0
     detailed_count: int = 0
     unclassified_count: int = 0
+    unattributed_count: int = 0
     counts_by_file: Counter[int] = field(default_factory=Counter)
     replaceable: PairSet = field(default_factory=PairSet)  # also those that have been replaced
 
@@ -73,10 +76,6 @@ def summarize_finding(finding: Finding) -> BriefFindings:
     )
 
 
-def _get_cause(brief: BriefFindings) -> _Cause:
-    return _Cause(brief.kind, brief.source, tuple(sorted(brief.servers)))
-
-
 class FindingLedger:
     """Two findings are equal if they agree in address, kind and content. The first one is kept.
 
@@ -85,7 +84,7 @@ class FindingLedger:
     """
 
     def __init__(self, layout: Layout, waivers: Iterable[Waiver] = ()) -> None:
-        self._waivers = {waiver.kind: waiver.reason for waiver in waivers}
+        self._waivers = WaiverSet(waivers)
         self._keys: dict[FindingKind, PairSet] = defaultdict(PairSet)
         self._unconfirmed_keys = PairSet()  # of findings that may be lost; not in `_keys`
         self._groups: dict[_Cause, _CauseCounts] = {}
@@ -110,7 +109,7 @@ class FindingLedger:
         The writer of a journal admits findings before it appends them, and readers keep all that
         it admitted. So which findings are detailed does not depend on the order of the shards.
         """
-        cause = _get_cause(summarize_finding(finding))
+        cause = self._get_cause(summarize_finding(finding), finding)
         group = self._groups.get(cause, _CauseCounts())
         cause_count = max(self._admitted_by_cause[cause], group.detailed_count)
         limit = self._max_detailed if cause_count < _RESERVED_PER_CAUSE else self._max_shared
@@ -123,16 +122,17 @@ class FindingLedger:
     def add_finding(self, finding: Finding, is_admitted: bool = False) -> bool:
         """Return whether `finding` is new. Beyond the capacity for details, it is only counted."""
         brief = summarize_finding(finding)
-        if not self.add_brief(brief, has_operations=bool(finding.operations)):
+        if not self.add_brief(brief, finding):
             return False
         if (is_admitted or self.admit_finding(finding)) and len(self._details) < self._max_detailed:
-            self._groups[_get_cause(brief)].detailed_count += 1
-            finding = structs.replace(finding, waiver=self._waivers.get(finding.kind))
+            cause = self._get_cause(brief, finding)
+            self._groups[cause].detailed_count += 1
+            finding = structs.replace(finding, waiver=cause.waiver)
             self._details[finding.kind, finding.address, finding.content] = finding
         return True
 
-    def add_brief(self, brief: BriefFindings, has_operations: bool = False) -> int:
-        """Return the number of new findings."""
+    def add_brief(self, brief: BriefFindings, finding: Finding | None = None) -> int:
+        """Return the number of new findings. `finding` is the detail of a single entry."""
         brief = brief.select_entries(self.select_new(brief.kind, brief.addresses, brief.contents))
         keys = self._get_keys(brief.kind)
         if brief.may_be_lost:
@@ -142,13 +142,21 @@ class FindingLedger:
             return 0
         self._remove_replaced_findings(brief)
         keys.add(brief.addresses, brief.contents)
-        group = self._groups.setdefault(_get_cause(brief), _CauseCounts())
+        cause = self._get_cause(brief, finding)
+        group = self._groups.setdefault(cause, _CauseCounts())
         if brief.may_be_lost or brief.kind in _HEALABLE_KINDS:
             group.replaceable.add(brief.addresses, brief.contents)
-        if not has_operations and not brief.may_be_lost and self._may_hide_write_kind(brief):
+        if (
+            finding is None
+            and cause.waiver is not None
+            and not self._waivers.covers_kind(cause.kind)
+        ):
+            group.unattributed_count += len(brief.addresses)
+        has_operations = finding is not None and bool(finding.operations)
+        if not has_operations and not brief.may_be_lost and self._may_hide_write_kind(cause):
             # Zeros and the prefill stamp belong to no refused or unknown write.
             group.unclassified_count += int((brief.contents > PREFILL_STAMP).sum())
-        self._update_counts(_get_cause(brief), brief.addresses, brief.may_be_lost, sign=1)
+        self._update_counts(cause, brief.addresses, brief.may_be_lost, sign=1)
         return len(brief.addresses)
 
     def select_new(
@@ -166,7 +174,7 @@ class FindingLedger:
         """Return how many more findings of a cause would be kept. No `servers` means any."""
         count = sum(
             group.count
-            for (group_kind, group_source, group_servers), group in self._groups.items()
+            for (group_kind, group_source, group_servers, _), group in self._groups.items()
             if self._get_keys(group_kind) is self._get_keys(kind)
             and group_source == source
             and (not servers or group_servers == tuple(sorted(servers)))
@@ -187,11 +195,13 @@ class FindingLedger:
                 servers=list(servers),
                 count=group.count,
                 file_count=len(+group.counts_by_file),
-                waiver=self._waivers.get(kind),
+                waiver=waiver,
+                unattributed_count=min(group.unattributed_count, group.count),
                 unclassified_count=min(group.unclassified_count, group.count),
             )
-            for (kind, source, servers), group in sorted(
-                self._groups.items(), key=lambda item: (-item[1].count, item[0])
+            for (kind, source, servers, waiver), group in sorted(
+                self._groups.items(),
+                key=lambda item: (-item[1].count, item[0]._replace(waiver=item[0].waiver or "")),
             )
             if group.count
         ]
@@ -213,14 +223,19 @@ class FindingLedger:
         """Each entry of `brief` is new, so no finding is removed twice."""
         is_loss = brief.kind == FindingKind.LOST_WRITE
         if brief.kind == FindingKind.LATE_HEAL:
-            causes = [_get_cause(brief)._replace(kind=kind) for kind in _HEALABLE_KINDS]
+            causes = [
+                cause
+                for cause in self._groups
+                if cause.kind in _HEALABLE_KINDS
+                and (cause.source, list(cause.servers)) == (brief.source, sorted(brief.servers))
+            ]
         elif (
             is_loss and self._unconfirmed_keys.select_present(brief.addresses, brief.contents).any()
         ):
             causes = [cause for cause in self._groups if cause.kind == FindingKind.STALE_READ]
         else:
             return
-        for cause in self._groups.keys() & causes:
+        for cause in causes:
             group = self._groups[cause]
             replaced = brief.select_entries(
                 group.replaceable.select_present(brief.addresses, brief.contents)
@@ -239,18 +254,22 @@ class FindingLedger:
         )
         group.count += change
         self.count += change
-        if cause.kind in self._waivers:
+        if cause.waiver is not None:
             self.waived_count += change
-            if may_be_lost and FindingKind.LOST_WRITE not in self._waivers:
+            if may_be_lost and not self._waivers.covers_kind(FindingKind.LOST_WRITE):
                 group.unclassified_count += change
 
-    def _may_hide_write_kind(self, brief: BriefFindings) -> bool:
+    def _get_cause(self, brief: BriefFindings, finding: Finding | None) -> _Cause:
+        waiver = self._waivers.find_reason(brief.kind, finding)
+        return _Cause(brief.kind, brief.source, tuple(sorted(brief.servers)), waiver)
+
+    def _may_hide_write_kind(self, cause: _Cause) -> bool:
         """The judge tells WRITE_KINDS from STALE_KINDS itself. The audit needs the operations."""
         return (
-            brief.source != "read"
-            and brief.kind in STALE_KINDS
-            and brief.kind in self._waivers
-            and not all(kind in self._waivers for kind in WRITE_KINDS)
+            cause.source != "read"
+            and cause.kind in STALE_KINDS
+            and cause.waiver is not None
+            and not all(map(self._waivers.covers_kind, WRITE_KINDS))
         )
 
     def _get_used_capacity(self) -> int:
@@ -258,8 +277,8 @@ class FindingLedger:
 
     def _get_keys(self, kind: FindingKind) -> PairSet:
         """A stale read equals the lost write of the same content, unless only one is waived."""
-        if kind == FindingKind.STALE_READ and (
-            (kind in self._waivers) == (FindingKind.LOST_WRITE in self._waivers)
+        if kind == FindingKind.STALE_READ and self._waivers.has_equal_scope(
+            kind, FindingKind.LOST_WRITE
         ):
             kind = FindingKind.LOST_WRITE
         return self._keys[kind]

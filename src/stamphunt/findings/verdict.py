@@ -36,7 +36,12 @@ def decide_verdict(spec: RunSpec, evidence: RunEvidence) -> tuple[Outcome, list[
     ]
     failures = [*evidence.checker_failures, *(evidence.history.gaps if evidence.history else [])]
     pending = [*(evidence.audit.pending_reasons if evidence.audit else [])]
-    shortfalls = describe_unclassified(groups)
+    shortfalls = describe_unclassified(groups) + [
+        f"{group.unattributed_count:,} of the waived {group.describe_cause()} were only counted, "
+        "so they may not result from the waiver's fault action"
+        for group in groups
+        if group.unattributed_count
+    ]
     if evidence.phase == "done":
         shortfalls += _list_shortfalls(spec.scenario, evidence)
     else:
@@ -120,14 +125,16 @@ def _list_load_shortfalls(
     scenario: Scenario, history: HistoryEvidence, load: LoadEvidence
 ) -> Iterator[str]:
     limits, outcomes, outside = scenario.verdict, history.outcomes, load.outcomes_outside_faults
+    # Most of the intents that were lost with a client host were never issued.
+    issued_count = outcomes.write_count - history.operations_without_outcome
     planned = count_planned_writes(scenario.workload, min(load.seconds, scenario.duration))
     if scenario.workload.read_fraction < 1 and not outcomes.writes_acknowledged:
         yield "the store acknowledged no write"
     elif scenario.workload.read_fraction == 1 and not outcomes.reads_served:
         yield "the store served no read"
-    elif outcomes.write_count < limits.min_load_fraction * planned:
+    elif issued_count < limits.min_load_fraction * planned:
         yield (
-            f"only {outcomes.write_count:,} of {planned:,.0f} planned block writes were issued, "
+            f"only {issued_count:,} of {planned:,.0f} planned block writes were issued, "
             f"which is below verdict.min_load_fraction = {limits.min_load_fraction}"
         )
     for noun, failed_count, count in (
@@ -152,13 +159,6 @@ def _list_load_shortfalls(
 def _list_order_shortfalls(
     limits: VerdictSettings, history: HistoryEvidence, load: LoadEvidence
 ) -> Iterator[str]:
-    operation_count = history.outcomes.write_count + history.outcomes.read_count
-    if history.operations_without_outcome > limits.max_lost_outcome_fraction * operation_count:
-        yield (
-            f"the outcomes of {history.operations_without_outcome:,} of {operation_count:,} block "
-            "operations were lost with their client host, which exceeds "
-            f"verdict.max_lost_outcome_fraction = {limits.max_lost_outcome_fraction}"
-        )
     for period, bounds in (("", history.bounds), (" during faults", load.bounds_during_faults)):
         if bounds.narrow < limits.min_narrow_bound_fraction * (bounds.narrow + bounds.wide):
             yield (

@@ -5,8 +5,9 @@ import base64
 import secrets
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 from urllib.parse import urlsplit
 
 from etcd3gw.client import Etcd3Client
@@ -17,6 +18,7 @@ from stamphunt.transport.credentials import AUTHORITY_FILE, CERTIFICATE_FILE, KE
 
 _TIMEOUT_SECONDS = 2.0
 _THREAD_COUNT = 8
+_COMPACTION_SECONDS = 60.0
 
 
 class EtcdStore:
@@ -32,8 +34,7 @@ class EtcdStore:
         return (await self._read_range({"key": self._encode_key(key)})).get(key)
 
     async def get_prefix(self, prefix: str) -> dict[str, Entry]:
-        end = self._encode_key(prefix + "\U0010ffff")
-        return await self._read_range({"key": self._encode_key(prefix), "range_end": end})
+        return await self._read_range(self._encode_range(prefix))
 
     async def compare_and_swap(self, key: str, expected_version: int, value: bytes) -> int | None:
         # An absent key has mod_revision 0, which is ABSENT.
@@ -53,6 +54,20 @@ class EtcdStore:
     async def delete(self, key: str) -> None:
         await self._post("/kv/deleterange", {"key": self._encode_key(key)})
 
+    async def delete_prefix(self, prefix: str) -> None:
+        await self._post("/kv/deleterange", self._encode_range(prefix))
+
+    async def run_compactions(self, interval_seconds: float = _COMPACTION_SECONDS) -> NoReturn:
+        """Discard the revisions of earlier intervals, which etcd would otherwise keep forever."""
+        revision = 0
+        while True:
+            with suppress(MetadataUnavailableError):  # also if etcd has compacted further itself
+                reply = await self._post("/kv/range", {"key": self._encode_key("")})
+                previous_revision, revision = revision, int(reply["header"]["revision"])
+                if previous_revision:
+                    await self._post("/kv/compaction", {"revision": previous_revision})
+            await asyncio.sleep(interval_seconds)
+
     def close(self) -> None:
         self._executor.shutdown(cancel_futures=True)
         for client in self._clients:
@@ -60,6 +75,12 @@ class EtcdStore:
 
     def _encode_key(self, key: str) -> str:
         return base64.b64encode((self._key_prefix + key).encode()).decode()
+
+    def _encode_range(self, prefix: str) -> dict[str, str]:
+        return {
+            "key": self._encode_key(prefix),
+            "range_end": self._encode_key(prefix + "\U0010ffff"),
+        }
 
     def _encode_put(self, key: str, value: bytes) -> dict[str, str]:
         return {"key": self._encode_key(key), "value": base64.b64encode(value).decode()}
@@ -85,7 +106,7 @@ class EtcdStore:
             except (Etcd3Exception, OSError) as error:
                 self._member_index = (member_index + 1) % len(self._clients)
                 errors.append(f"{client.base_url}: {getattr(error, 'detail_text', error)}")
-        raise MetadataUnavailableError(f"etcd did not answer: {'; '.join(errors)}")
+        raise MetadataUnavailableError(f"an etcd request failed: {'; '.join(errors)}")
 
 
 def _send_request(client: Etcd3Client, path: str, request: dict[str, Any]) -> Any:

@@ -13,6 +13,7 @@ _SWAP: Method[tuple[str, int, bytes], int | None] = Method(
 )
 _PUT: Method[tuple[str, bytes], None] = Method("metadata.put", tuple[str, bytes], None)
 _DELETE: Method[str, None] = Method("metadata.delete", str, None)
+_DELETE_PREFIX: Method[str, None] = Method("metadata.delete_prefix", str, None)
 
 
 def serve_metadata(network: Network, store: MetadataStore) -> None:
@@ -21,6 +22,7 @@ def serve_metadata(network: Network, store: MetadataStore) -> None:
     network.register(_SWAP, lambda arguments, _: store.compare_and_swap(*arguments))
     network.register(_PUT, lambda arguments, _: store.put(*arguments))
     network.register(_DELETE, lambda key, _: store.delete(key))
+    network.register(_DELETE_PREFIX, lambda prefix, _: store.delete_prefix(prefix))
 
 
 class RemoteStore:
@@ -42,6 +44,9 @@ class RemoteStore:
 
     async def delete(self, key: str) -> None:
         await self._call_owner(_DELETE, key)
+
+    async def delete_prefix(self, prefix: str) -> None:
+        await self._call_owner(_DELETE_PREFIX, prefix)
 
     async def _call_owner(self, method: Method[Request, Response], request: Request) -> Response:
         try:

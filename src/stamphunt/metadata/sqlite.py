@@ -12,6 +12,7 @@ import asyncio
 import sqlite3
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -65,9 +66,7 @@ class SqliteStore:
         return _select_entry(self._reader, key)
 
     async def get_prefix(self, prefix: str) -> dict[str, Entry]:
-        query = "SELECT key, value, version FROM entries WHERE key >= ? AND key < ? ORDER BY key"
-        rows = self._reader.execute(query, (prefix, prefix + "\U0010ffff"))
-        return {key: Entry(value, version) for key, value, version in rows}
+        return _select_entries(self._reader, prefix)
 
     async def compare_and_swap(self, key: str, expected_version: int, value: bytes) -> int | None:
         def swap_value() -> int | None:
@@ -82,6 +81,13 @@ class SqliteStore:
 
     async def delete(self, key: str) -> None:
         await self._submit_change(lambda: self._delete_entry(key))
+
+    async def delete_prefix(self, prefix: str) -> None:
+        def delete_entries() -> None:
+            for key in _select_entries(self._writer, prefix):
+                self._delete_entry(key)
+
+        await self._submit_change(delete_entries)
 
     def close(self) -> None:
         self._executor.shutdown()
@@ -150,9 +156,21 @@ class SqliteStore:
         return results
 
 
+def merge_write_ahead_log(path: Path) -> None:
+    """Make the file of a store that is no longer served complete by itself, if there is space."""
+    with suppress(sqlite3.OperationalError), closing(sqlite3.connect(path)) as database:
+        database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+
+
 def _hash_entry(key: str, entry: Entry) -> int:
     """The store's digest is the XOR of these hashes, which have 63 bits to fit an INTEGER."""
     return xxh3_64_intdigest(msgpack.encode((key, entry))) >> 1
+
+
+def _select_entries(database: sqlite3.Connection, prefix: str) -> dict[str, Entry]:
+    query = "SELECT key, value, version FROM entries WHERE key >= ? AND key < ? ORDER BY key"
+    rows = database.execute(query, (prefix, prefix + "\U0010ffff"))
+    return {key: Entry(value, version) for key, value, version in rows}
 
 
 def _select_entry(database: sqlite3.Connection, key: str) -> Entry | None:

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from stamphunt.model.fault_event import STALL_ACTION
 from stamphunt.model.findings import FindingGroup, FindingKind
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.model.units import format_duration
@@ -129,6 +130,7 @@ def describe_writes(counts: Counts) -> str:
 def describe_verdict(verdict: Verdict) -> list[str]:
     counts, coverage = verdict.counts, verdict.coverage
     waived = f", {verdict.waived_finding_count:,} waived" if verdict.waived_finding_count else ""
+    fault_count = sum(event.action != STALL_ACTION for event in verdict.faults)
     rows = {
         "Findings": f"{verdict.finding_count:,}{waived}",
         "Block writes": describe_writes(counts),
@@ -139,7 +141,7 @@ def describe_verdict(verdict: Verdict) -> list[str]:
         f"{counts.replica_blocks_pending:,} pending",
         "Coverage": f"{format_fraction(coverage.checked_write_fraction)} of the acknowledged "
         "writes were checked before an overwrite",
-        "Faults": f"{len(verdict.faults):,} recorded, {coverage.faults_with_effect:,} hit servers "
+        "Faults": f"{fault_count:,} recorded, {coverage.faults_with_effect:,} hit servers "
         f"under writes, {counts.faults_healed:,} healed; "
         f"heal window {format_duration(verdict.heal_window_seconds)}",
         "Run": f"{verdict.run_id}, seed {verdict.seed}, {format_duration(verdict.seconds)}",

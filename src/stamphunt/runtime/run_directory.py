@@ -11,7 +11,13 @@ from pathlib import Path
 from msgspec import json
 
 from stamphunt.model.errors import ConfigurationError
-from stamphunt.model.output_files import SPEC_FILE, STATUS_FILE, VERDICT_FILE
+from stamphunt.model.output_files import (
+    CLEANING_FILE,
+    RETIRED_FILE,
+    SPEC_FILE,
+    STATUS_FILE,
+    VERDICT_FILE,
+)
 from stamphunt.model.run import RunSpec
 from stamphunt.model.stored_json import read_json
 from stamphunt.model.verdict import Verdict
@@ -39,6 +45,19 @@ def read_verdict(directory: Path) -> Verdict:
 def has_final_verdict(directory: Path) -> bool:
     """A run that was stopped has a verdict file too, in an earlier phase."""
     return (directory / VERDICT_FILE).exists() and read_verdict(directory).phase == "done"
+
+
+def retire_run(directory: Path, reason: str) -> None:
+    """Record that the store can no longer be compared with this run's history."""
+    replace_file(directory / RETIRED_FILE, os.fsencode(reason) + b"\n")
+
+
+def check_not_retired(directory: Path) -> None:
+    if (directory / RETIRED_FILE).exists():
+        reason = os.fsdecode((directory / RETIRED_FILE).read_bytes()).strip()
+        raise ConfigurationError(f"the run in {directory} {reason}")
+    if (directory / CLEANING_FILE).exists():
+        raise ConfigurationError(f"`stamphunt clean` has begun to remove the run in {directory}")
 
 
 def create_run_directory(directory: Path) -> None:
@@ -77,7 +96,10 @@ def lock_run_directory(directory: Path) -> Iterator[None]:
             time.sleep(0.05)
         stream.truncate(0)
         print(os.getpid(), file=stream, flush=True)
-        yield
+        try:
+            yield
+        finally:
+            stream.truncate(0)  # a process that hangs in the kernel may keep the lock
 
 
 def get_running_pid(directory: Path) -> int | None:

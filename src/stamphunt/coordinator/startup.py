@@ -1,0 +1,64 @@
+"""What a coordinator checks and prepares in the checker's own data before it uses it."""
+
+import asyncio
+from functools import partial
+
+import numpy as np
+
+from stamphunt.archive.saved_shard import SavedShard
+from stamphunt.coordinator.state import CoordinatorState
+from stamphunt.journal.archive import Archive
+from stamphunt.journal.client import HistoryLostError, JournalClient
+from stamphunt.metadata.retry import retry_until_available
+from stamphunt.metadata.stored_value import StoredValue
+from stamphunt.metadata.witness import MetadataDamagedError
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.verdict import RunPhase
+from stamphunt.runtime.context import NodeContext
+
+# The keys of one load with its faults and its audit. The others describe the files and the history.
+_LOAD_KEY_PREFIXES = ("coordinator/load", "timeline/", "audit/")
+_COMPARED_RECORDS = 256
+
+
+async def load_coordinator_state(
+    context: NodeContext, stored_state: StoredValue[CoordinatorState], is_verify: bool
+) -> CoordinatorState:
+    """A run that continues an earlier one starts after the prefill, with an empty timeline."""
+    state, index = await stored_state.load_value(), context.spec.continuation_index
+    if state.continuation_index > index:
+        raise ConfigurationError("a later run has continued this one; use that run's directory")
+    if (is_verify or index) and state.phase == "starting":
+        raise MetadataDamagedError("the metadata store", "it has no record of the finished run")
+    if state.continuation_index < index and not is_verify:
+        for prefix in _LOAD_KEY_PREFIXES:
+            await retry_until_available(partial(context.metadata.delete_prefix, prefix))
+        begins: dict[RunPhase, float] = {"starting": 0.0, "prefill": 0.0}
+        state = CoordinatorState(phase_begin_seconds=begins, continuation_index=index)
+        await stored_state.save_value(state)
+    return state
+
+
+async def compare_journal_with_archive(context: NodeContext, journal: JournalClient) -> None:
+    """Raise MetadataDamagedError unless the journal still has the end of the saved history."""
+
+    async def compare_shard(shard: int) -> None:
+        saved = SavedShard(context.machine_directory, shard)
+        try:
+            archive = Archive(saved.log_directory)
+            position = max(0, archive.end_position - _COMPARED_RECORDS)
+            expected = archive.read(position)
+            while len(expected):
+                found = (await journal.read(shard, position, len(expected), 1.0)).records
+                if not len(found) or not np.array_equal(found, expected[: len(found)]):
+                    break
+                position, expected = position + len(found), expected[len(found) :]
+        except (ConfigurationError, HistoryLostError):
+            return  # no history was saved, or the judges will report the gap
+        if len(expected):
+            raise MetadataDamagedError(
+                "the metadata store or the journal",
+                f"shard {shard} lacks the records that {saved.directory} has from {position=}",
+            )
+
+    await asyncio.gather(*map(compare_shard, range(context.spec.layout.shard_count)))

@@ -1,0 +1,125 @@
+"""`stamphunt clean`: removes a run's files from the store and the nodes."""
+
+import asyncio
+import shutil
+import time
+from contextlib import closing
+from pathlib import Path
+
+from msgspec import Struct
+
+from stamphunt.deployment.announcement import Announcer
+from stamphunt.deployment.cluster_file import Cluster
+from stamphunt.deployment.execution import check_cluster_is_free, load_cluster_of_run
+from stamphunt.deployment.machine import MachineRun
+from stamphunt.faults.executor import has_unfinished_faults
+from stamphunt.model import output_files
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.process_names import ProcessKind
+from stamphunt.model.run import RunSpec
+from stamphunt.runtime import run_directory as files
+from stamphunt.runtime.disk import Disk
+from stamphunt.targets.protocol import Target
+from stamphunt.targets.registry import load_adapter
+from stamphunt.transport.credentials import TOKEN_FILE, Credentials
+
+_REMOVAL_TIMEOUT_SECONDS = 3600.0
+_REPLY_TIMEOUT_SECONDS = 60.0
+_POLL_INTERVAL_SECONDS = 0.25
+_DATA_DIRECTORIES = (
+    output_files.NODES_DIRECTORY,
+    output_files.SPOOLS_DIRECTORY,
+    output_files.FAULTS_DIRECTORY,
+)
+
+
+class CleanResult(Struct):
+    store_directory: str | None  # what was removed from the store, relative to its root
+
+
+def clean_run(directory: Path, cluster_file: Path | None = None) -> CleanResult:
+    """Keep the reports, the logs and the saved history. It can be repeated after an error."""
+    directory = directory.absolute()
+    spec = files.read_spec(directory)
+    with files.lock_run_directory(directory):
+        if (directory / output_files.RETIRED_FILE).exists():  # its files are another run's, or gone
+            _remove_node_data(directory)
+            return CleanResult(None)
+        adapter = load_adapter(spec.scenario.target.adapter)
+        if not adapter.services and adapter.remove_files is Target.remove_files:
+            raise ConfigurationError(
+                f"adapter {spec.scenario.target.adapter!r} does not implement remove_files; "
+                f"delete {spec.layout.directory} from the store with its own tools"
+            )
+        cluster = load_cluster_of_run(directory, cluster_file)
+        check_cluster_is_free(cluster, spec)
+        _check_faults_are_undone(directory)
+        (directory / output_files.CLEANING_FILE).touch()
+        if cluster is not None:
+            _clean_cluster(cluster, spec)
+        credentials = cluster.load_credentials() if cluster else Credentials(b"")
+        clean_machine(
+            MachineRun(
+                spec=spec, index=0, directory=directory, credentials=credentials, cluster=cluster
+            )
+        )
+        files.retire_run(directory, "was removed from the store by `stamphunt clean`")
+        (directory / output_files.CLEANING_FILE).unlink()
+    return CleanResult(spec.layout.directory)
+
+
+def clean_machine(run: MachineRun) -> None:
+    """The machine of the first client host also removes the files from the store."""
+    _check_faults_are_undone(run.directory)
+    if run.spec.machine_indexes["client"][0] == run.index:
+        asyncio.run(_remove_store_files(run))
+    _remove_node_data(run.directory)
+
+
+def _check_faults_are_undone(machine_directory: Path) -> None:
+    if has_unfinished_faults(machine_directory):
+        raise ConfigurationError(
+            "a fault of the run has not been undone; `stamphunt finish` or `verify` does that"
+        )
+
+
+async def _remove_store_files(run: MachineRun) -> None:
+    context = run.create_context(ProcessKind.BULK.get_name(0), Disk(run.directory), None)
+    target = load_adapter(run.spec.scenario.target.adapter)(context)
+    try:
+        await asyncio.wait_for(target.remove_files(), _REMOVAL_TIMEOUT_SECONDS)
+    except OSError as error:
+        cause = str(error) or f"no reply within {_REMOVAL_TIMEOUT_SECONDS:g} s"
+        raise ConfigurationError(f"cannot remove {run.spec.layout.directory}: {cause}") from error
+
+
+def _remove_node_data(machine_directory: Path) -> None:
+    for name in _DATA_DIRECTORIES:
+        if (machine_directory / name).exists():
+            shutil.rmtree(machine_directory / name)
+    for pattern in ("metadata.*", output_files.STATE_VERSION_FILE, TOKEN_FILE):
+        for path in machine_directory.glob(pattern):
+            path.unlink()
+
+
+def _clean_cluster(cluster: Cluster, spec: RunSpec) -> None:
+    run_id, names = spec.layout.run_id, spec.machine_names[1:]
+    with closing(Announcer(cluster)) as announcer, announcer.announce_cleaning(spec):
+        start = time.monotonic()
+        while True:
+            reports = announcer.read_cleaning_reports(run_id)
+            for name, report in reports.items():
+                if report.error:
+                    raise ConfigurationError(f"machine {name}: {report.error}")
+            silent = [name for name in names if name not in reports]
+            waiting = silent or [name for name in names if not reports[name].is_done]
+            if not waiting:
+                break
+            timeout = _REPLY_TIMEOUT_SECONDS if silent else 2 * _REMOVAL_TIMEOUT_SECONDS
+            if time.monotonic() > start + timeout:
+                raise ConfigurationError(
+                    f"machines {waiting[:10]} did not answer within {timeout:g} s. "
+                    "Is `stamphunt node` running there?"
+                )
+            time.sleep(_POLL_INTERVAL_SECONDS)
+        announcer.delete_run_keys(run_id)

@@ -1,0 +1,155 @@
+"""`stamphunt run --continue-from`: a run on the files and the history of an earlier one.
+
+Stamps carry the run ID, so the new run keeps it, and appends to the same journal.
+"""
+
+import shutil
+import signal
+import subprocess
+import sys
+from functools import partial
+from pathlib import Path
+
+from msgspec import structs
+
+from stamphunt.agent.spawner import set_parent_death_signal
+from stamphunt.archive.saved_shard import HISTORY_DIRECTORY
+from stamphunt.faults.validation import has_real_disk
+from stamphunt.model import output_files
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.roles import ROLES
+from stamphunt.model.run import RunSpec
+from stamphunt.model.verdict import Verdict
+from stamphunt.report.files import write_reports
+from stamphunt.runtime import run_directory as files
+from stamphunt.targets.registry import load_adapter
+
+# A link to the earlier run's directory, until its files have been verified.
+_EARLIER_RUN_LINK = "unverified-earlier-run"
+
+
+def plan_continuation(spec: RunSpec, earlier_directory: Path) -> RunSpec:
+    earlier = files.read_spec(earlier_directory)
+    files.check_not_retired(earlier_directory)
+    if not files.has_final_verdict(earlier_directory):
+        raise ConfigurationError(
+            f"the run in {earlier_directory} has not finished; end it with `stamphunt finish`"
+        )
+    verdict = files.read_verdict(earlier_directory)
+    if verdict.waived_finding_count and not set(verdict.waivers) <= set(spec.scenario.waivers):
+        raise ConfigurationError(
+            f"the findings of the run in {earlier_directory} are part of the history, "
+            "so the scenario must keep its [[waivers]]"
+        )
+    if verdict.verdict == "fail":
+        raise ConfigurationError(
+            f"the run in {earlier_directory} failed, so its files are known to be damaged"
+        )
+    expected = _get_fixed_settings(earlier)
+    for key, value in _get_fixed_settings(spec).items():
+        if value != expected[key]:
+            raise ConfigurationError(
+                f"--continue-from cannot change {key}: it is {value!r}, "
+                f"but was {expected[key]!r} in {earlier_directory}"
+            )
+    return structs.replace(
+        spec, layout=earlier.layout, continuation_index=earlier.continuation_index + 1
+    )
+
+
+def copy_earlier_run(earlier_directory: Path, directory: Path, spec: RunSpec) -> None:
+    """Copy the nodes' data of a local run. That of a cluster stays where it is."""
+    with files.lock_run_directory(earlier_directory):
+        names = output_files.NODES_DIRECTORY, "metadata.*", output_files.STATE_VERSION_FILE
+        _copy_files([path for name in names for path in earlier_directory.glob(name)], directory)
+    (directory / _EARLIER_RUN_LINK).symlink_to(earlier_directory)
+    files.write_json(directory / output_files.SPEC_FILE, spec)
+
+
+def is_verification_due(directory: Path) -> bool:
+    return (directory / _EARLIER_RUN_LINK).is_symlink()
+
+
+def verify_earlier_files(
+    directory: Path, cluster_file: Path | None, host_config: Path | None
+) -> Verdict:
+    """Unless the result is `pass`, it is the verdict of the run, which then writes nothing."""
+    earlier_directory = (directory / _EARLIER_RUN_LINK).readlink()
+    files.check_not_retired(earlier_directory)
+    results = directory / output_files.VERIFY_DIRECTORY
+    shutil.rmtree(results, ignore_errors=True)
+    # In a process of its own, because an agent leaves threads and namespaces behind.
+    command = [sys.executable, "-m", "stamphunt", "verify", str(directory)]
+    command += [f"--cluster={cluster_file}"] if cluster_file else []
+    command += [f"--host-config={host_config}"] if host_config else []
+    stop_with_parent = partial(set_parent_death_signal, signal.SIGTERM)
+    subprocess.run(command, stdout=subprocess.DEVNULL, preexec_fn=stop_with_parent)
+    if not files.has_final_verdict(results):
+        raise ConfigurationError(f"the files of the run in {earlier_directory} were not verified")
+    verdict = files.read_verdict(results)
+    if verdict.verdict != "pass":
+        verdict.reasons.append(
+            f"this is the verification of the files of {earlier_directory}; no load was started"
+        )
+        _adopt_verification(earlier_directory, directory, verdict)
+    elif not _has_private_store(files.read_spec(directory)):
+        files.retire_run(earlier_directory, f"was continued in {directory}; use that directory")
+    (directory / _EARLIER_RUN_LINK).unlink()
+    return verdict
+
+
+def _adopt_verification(earlier_directory: Path, directory: Path, verdict: Verdict) -> None:
+    results = directory / output_files.VERIFY_DIRECTORY
+    paths = [results / output_files.FINDINGS_FILE, results / output_files.SAMPLES_FILE]
+    _copy_files([*paths, *earlier_directory.glob(HISTORY_DIRECTORY)], directory)
+    files.retire_run(directory, f"started no load; use {earlier_directory}")
+    files.write_json(directory / output_files.VERDICT_FILE, verdict)
+    write_reports(directory)
+
+
+def _has_private_store(spec: RunSpec) -> bool:
+    """Return whether the store's data is in the output directory, and so was copied too."""
+    return len(spec.machine_names) == 1 and bool(
+        load_adapter(spec.scenario.target.adapter).services
+    )
+
+
+def _copy_files(paths: list[Path], directory: Path) -> None:
+    """Unlike `shutil`, `cp` keeps the holes of sparse files."""
+    for command in (["cp", "--archive", "--reflink=auto", *paths], ["sync", "--file-system"]):
+        result = subprocess.run([*command, directory], capture_output=True, text=True)
+        if result.returncode:
+            cause = result.stderr.partition("\n")[0]
+            raise ConfigurationError(f"cannot copy the earlier run's data: {cause}")
+
+
+def _get_fixed_settings(spec: RunSpec) -> dict[str, object]:
+    """Return what the files, the writer IDs and the nodes' data depend on."""
+    scenario, workload = spec.scenario, spec.scenario.workload
+    has_services = bool(load_adapter(scenario.target.adapter).services)
+    options = {key: value for key, value in scenario.target.options.items() if key != "bugs"}
+    machines = {
+        role: [spec.machine_names[index] for index in indexes]
+        for role, indexes in spec.machine_indexes.items()
+    }
+    return {
+        "the format of the run": spec.format_version,
+        "block_size": scenario.block_size,
+        "target.adapter": scenario.target.adapter,
+        "[target] of a store that stamphunt runs": has_services and options,
+        "contract.consistency": spec.contract.consistency,
+        "contract.atomic_refusal": spec.contract.atomic_refusal,
+        "workload.file_count": workload.file_count,
+        "workload.file_size": workload.file_size,
+        "workload.prefill_fraction": workload.prefill_fraction,
+        "workload.client_count": workload.client_count,
+        "workload.host_count": workload.host_count,
+        "checker.node_count": scenario.checker.node_count,
+        "checker.shard_count": spec.layout.shard_count,
+        "checker.region_size": scenario.checker.region_size,
+        "the machines of the history nodes": machines["checker"],
+        "the machines of the servers": has_services and machines["server"],
+        "the roles with real disk faults": [
+            role for role in ROLES if has_real_disk(spec, role, has_services)
+        ],
+    }

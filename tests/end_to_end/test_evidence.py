@@ -1,0 +1,94 @@
+"""Whole runs that find nothing wrong, but must not pass, hang or invent findings."""
+
+import json
+import os
+import shutil
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from tests.support.degraded_store import create_environment
+from tests.support.runs import Run, run_command
+
+# The fault is last, so only the closing probes can tell whether the store recovers from it.
+LAST_FAULT = {"at": "1s", "action": "kill", "nodes": [2], "duration": "1s"}
+SHORT_RUN = {"duration": "3s", "contract": {"heal_window": "5s"}}
+
+
+@pytest.mark.parametrize(
+    ("mode", "faults", "expected_text"),
+    [
+        ("no_write_after_fault", [LAST_FAULT], "waiting for the closing probes"),
+        ("one_set_stays_read_only", [LAST_FAULT], "replica set [server-2, server-3, server-4]"),
+        ("one_host_stays_read_only", [LAST_FAULT], "on client host 1: a write"),
+        ("refused_writes", [], "block writes outside faults"),
+        ("failed_reads", [], "block reads outside faults"),
+    ],
+)
+def test_store_that_does_not_serve_is_inconclusive(mode, faults, expected_text, tmp_path):
+    settings = SHORT_RUN | {"target": {"adapter": "degraded"}, "faults": faults}
+    with Run(tmp_path, environment=create_environment(tmp_path, mode)) as run:
+        verdict = run.start_scenario(settings).wait_for_verdict("inconclusive")
+    assert verdict["finding_count"] == 0 and expected_text in " ".join(verdict["reasons"])
+    assert not faults or "| waiting for the closing probes (" in run.log_path.read_text()
+    result = json.loads(run_command("check", run.directory, "--json").stdout)
+    assert (result["verdict"], result["reasons"]) == ("inconclusive", verdict["reasons"])
+
+
+def test_process_that_keeps_crashing_at_the_start_is_named(tmp_path):
+    with Run(tmp_path, environment=create_environment(tmp_path)) as run:
+        assert run.start_scenario({"target": {"adapter": "crashing"}}).process.wait(120) == 2
+    assert "times before the load: RuntimeError('the server cannot" in run.log_path.read_text()
+
+
+def remove_write_ahead_log(directory):
+    (directory / "metadata.sqlite-wal").unlink()
+
+
+def truncate_write_ahead_log(directory):
+    os.truncate(directory / "metadata.sqlite-wal", 5000)
+
+
+def empty_database(directory):
+    os.truncate(directory / "metadata.sqlite", 0)
+
+
+def empty_database_without_witnesses(directory):
+    for path in directory.glob("*.version"):
+        path.unlink()
+    empty_database(directory)
+
+
+def change_entry(directory):
+    with closing(sqlite3.connect(directory / "metadata.sqlite")) as database, database:
+        database.execute("DELETE FROM entries WHERE key LIKE 'journal/shards/0/%'")
+
+
+def restore_backup(directory):
+    shutil.rmtree(directory / "nodes")
+    ignore = shutil.ignore_patterns("*.json")
+    shutil.copytree(directory.with_name("backup"), directory, ignore=ignore, dirs_exist_ok=True)
+
+
+def assert_damage_is_named(directory, damage, *command):
+    copy = shutil.copytree(directory, directory.with_name(damage.__name__))
+    damage(copy)
+    result = run_command(*command, copy)
+    assert result.returncode == 2 and "is damaged" in result.stderr, result.stdout + result.stderr
+    shutil.rmtree(copy)
+
+
+def test_damaged_metadata_is_named_and_causes_no_finding(tmp_path):
+    with Run(tmp_path).start_scenario(SHORT_RUN) as run:
+        run.wait_for_load_seconds(1)
+        run.process.terminate()
+        run.wait_for_verdict("inconclusive")
+        for damage in (remove_write_ahead_log, truncate_write_ahead_log):
+            assert_damage_is_named(run.directory, damage, "run", "--resume", "--output-directory")
+        shutil.copytree(run.directory, tmp_path / "backup")
+        run.start("--resume").wait_for_verdict("pass")
+    for damage in (empty_database, change_entry, empty_database_without_witnesses, restore_backup):
+        assert_damage_is_named(run.directory, damage, "verify")
+    (run.directory / "metadata.sqlite-wal").unlink(missing_ok=True)
+    assert run_command("verify", run.directory).returncode == 0
