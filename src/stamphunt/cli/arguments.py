@@ -221,7 +221,10 @@ def _add_history_commands(commands: _Commands) -> None:
 
     check = commands.add("check", "history:check_history", "judge a history or a saved run")
     check.add_argument(
-        "history", type=Path, metavar="HISTORY", help=f"a JSON Lines file, or {_RUN_HELP}"
+        "history",
+        type=Path,
+        metavar="HISTORY",
+        help=f"a JSON Lines file, - for standard input, or {_RUN_HELP}",
     )
     check.add_argument(
         "--consistency",
