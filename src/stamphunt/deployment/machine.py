@@ -46,6 +46,7 @@ class MachineRun:
             metadata=metadata,
             disk=disk,
             machine_directory=self.directory,
+            is_verify=self.is_verify,
         )
 
 
