@@ -11,6 +11,7 @@ from stamphunt.metadata.store import MetadataStore
 from stamphunt.runtime.context import NodeContext
 
 _POLL_INTERVAL_SECONDS = 0.25
+_MAX_POLLS_PER_SECOND = 400
 _PROBE_INTERVAL_SECONDS = 5.0
 _PROBE_KEY = "coordinator/probe"
 
@@ -76,7 +77,7 @@ class Watchdog:
             group.create_task(self._probe_services())
             while True:
                 await self.refresh_shards()
-                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+                await asyncio.sleep(self._get_poll_interval())
 
     async def refresh_shards(self) -> None:
         shards = range(self._context.spec.layout.shard_count)
@@ -86,8 +87,11 @@ class Watchdog:
 
     def get_lag_seconds(self) -> float:
         """Return the largest judge lag. It grows while a judge does not answer."""
-        silence = self._get_time() - self._refreshed_at - _POLL_INTERVAL_SECONDS
+        silence = self._get_time() - self._refreshed_at - self._get_poll_interval()
         return max((shard.lag_seconds for shard in self.shards), default=0.0) + max(0.0, silence)
+
+    def _get_poll_interval(self) -> float:
+        return max(_POLL_INTERVAL_SECONDS, len(self.shards) / _MAX_POLLS_PER_SECOND)
 
     async def _probe_services(self) -> None:
         probe = self.probe
