@@ -9,6 +9,7 @@ from stamphunt.judge.judge import Judge
 from stamphunt.judge.operation_index.index import OperationIndex
 from stamphunt.judge.operation_index.log_reader import LogReader
 from stamphunt.judge.ordering.clock_client import Exchange
+from stamphunt.judge.ordering.entries import decode_entries
 from stamphunt.judge.ordering.host_timeline import HostTimeline
 from stamphunt.judge.ordering.ordered_judge import OrderedJudge
 from stamphunt.judge.ordering.reference_clock import FIRST_REFERENCE_TIME
@@ -41,6 +42,20 @@ UNNUMBERED_KINDS = (
     RecordKind.WRITE_STARTED,
     RecordKind.READ_BEGIN,
 )
+READ_REPLY_KINDS = RecordKind.READ_RESULT, RecordKind.READ_LATE
+
+
+def decode_replies(log):
+    """Return the entries of the successful calls, in the order of their upper bounds."""
+    entries = decode_entries(log, 0)
+    replies = entries[np.isin(entries["kind"], (RecordKind.WRITE_ACKNOWLEDGED, *READ_REPLY_KINDS))]
+    return replies[replies["end"].argsort()]
+
+
+def count_misordered(replies, true_begins, true_ends):
+    """Count the calls that the bounds put after a call that had not ended when they began."""
+    latest_ends = np.maximum.accumulate([0, *true_ends])
+    return int((latest_ends[replies["end"].searchsorted(replies["begin"])] > true_begins).sum())
 
 
 class LogJudge:

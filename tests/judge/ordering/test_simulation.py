@@ -7,24 +7,18 @@ import numpy as np
 import pytest
 
 from stamphunt.judge.ordering import clock_client, reference_clock
-from stamphunt.judge.ordering.entries import decode_entries
 from stamphunt.judge.ordering.host_timeline import HostTimeline
 from stamphunt.judge.results import WRITE_OPEN
-from stamphunt.model.records import RecordKind
-from tests.support.ordering_logs import LogJudge
+from tests.support.ordering_logs import READ_REPLY_KINDS, LogJudge, count_misordered, decode_replies
 from tests.support.ordering_simulation import BLOCK_COUNT, OrderingSimulation
-
-REPLY_KINDS = RecordKind.WRITE_ACKNOWLEDGED, RecordKind.READ_RESULT, RecordKind.READ_LATE
 
 
 def count_misordered_calls(simulation):
-    """Count the calls that the bounds put after a call that had not ended when they began."""
-    entries = decode_entries(simulation.log, 0)
-    entries = np.sort(entries[np.isin(entries["kind"], REPLY_KINDS)], order="end")
-    calls = [simulation.calls[operation] for operation in entries["operation"].tolist()]
-    latest_ends = np.maximum.accumulate([0, *(call.completed_at for call in calls)])
-    preceding_counts = entries["end"].searchsorted(entries["begin"])
-    return int((latest_ends[preceding_counts] > [call.issued_at for call in calls]).sum())
+    replies = decode_replies(simulation.log)
+    calls = [simulation.calls[operation] for operation in replies["operation"].tolist()]
+    return count_misordered(
+        replies, [call.issued_at for call in calls], [call.completed_at for call in calls]
+    )
 
 
 def count_wrong_audit_results(judge, scan):
@@ -68,9 +62,9 @@ def test_a_correct_store_gets_no_finding(tmp_path, seed):
     assert not judge.ordered.judge.history_lost
     assert not judge.ordered.stage.has_late_outcomes
 
-    entries = decode_entries(simulation.log, 0)
-    replies = set(
-        entries[np.isin(entries["kind"], REPLY_KINDS[1:])][["operation", "address"]].tolist()
+    replies = decode_replies(simulation.log)
+    replies = np.unique(
+        replies[np.isin(replies["kind"], READ_REPLY_KINDS)][["operation", "address"]]
     )
     assert judge.ordered.counts.reads_judged == len(replies) > 1000
 
