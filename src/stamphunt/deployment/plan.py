@@ -28,14 +28,19 @@ _LOCAL_NODE_BITS = 12
 
 def plan_layout(scenario: Scenario) -> Layout:
     file_blocks = scenario.workload.file_size // scenario.block_size
+    checker = scenario.checker
+    region_blocks = checker.region_size // scenario.block_size
+    # Further shards would get no region, and still cost watermarks, generations and polls.
+    usable_count = scenario.workload.file_count + (file_blocks - 1) // region_blocks
+    shard_count = min(checker.shard_count, max(usable_count, checker.node_count))
     return Layout(
         run_id=secrets.randbits(63),
         block_size=scenario.block_size,
         file_count=scenario.workload.file_count,
         file_blocks=file_blocks,
         prefill_blocks=int(file_blocks * scenario.workload.prefill_fraction),
-        region_blocks=scenario.checker.region_size // scenario.block_size,
-        shard_count=scenario.checker.shard_count or scenario.checker.node_count,
+        region_blocks=region_blocks,
+        shard_count=shard_count or checker.node_count,
     )
 
 
