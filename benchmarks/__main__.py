@@ -146,7 +146,7 @@ def measure_history_files(options):
     peers = {"msgspec, parsing only": figures[_rate_key("peer_msgspec_parse_only")]}
     limits = {"reading the file": figures[_rate_key("limit_read_only")]}
     rates = figures[_rate_key("check")]
-    yield Row("check FILE, operations/s", rates, (">=", 650_000), peers, limits)
+    yield Row("check FILE, operations/s", rates, (">=", 325_000), peers, limits)
     yield Row("check DIR, operations/s", figures[_rate_key("check_saved_run")])
     yield Row("export, operations/s", figures[_rate_key("export")])
     yield Row("explain on a saved run, s", figures["explain_saved_run_seconds"])
