@@ -116,6 +116,7 @@ run_in_namespaces() {
   trap 'echo "the store did not start:"; cat "$WORK/log/start.log"' EXIT
   (start_store) >"$WORK/log/start.log" 2>&1 </dev/null
   trap - EXIT
+  sync --file-system "$WORK"/disk*/ # so that an early power loss does not undo the set-up
   write_host_config >"$WORK/hooks.toml"
   [[ -z ${REBALANCE_INTERVAL:-} ]] || rebalance_forever >"$WORK/log/rebalance.log" 2>&1 &
   "$@" # not with exec: this shell has process ID 1, and reaps the daemons
@@ -135,6 +136,7 @@ run_main() {
     ((EUID == 0)) || { echo "$0 needs root" >&2 && exit 2; }
     store_directory=$(mktemp -d)
     trap 'rm -rf "$store_directory"' EXIT
+    trap : INT TERM # first wait for the command, which gets the signal too
     unshare --net --uts --ipc --mount --pid --fork --mount-proc --kill-child \
       bash "$0" --call run_in_namespaces "$store_directory" "$@"
     ;;
