@@ -66,6 +66,19 @@ hook_power_on() {
   mountpoint -q "$WORK/disk$1" || wait_until mount -o loop "$WORK/disk$1.img" "$WORK/disk$1"
 }
 
+# call_for_all_servers FUNCTION...: call each function for all servers at once.
+call_for_all_servers() {
+  local function_name
+  for function_name; do
+    seq 0 $((SERVER_COUNT - 1)) | xargs --max-procs 0 --max-args 1 store "$function_name"
+  done
+}
+
+# fill_disk NUMBER: allocate all free space in the file "filler". stamphunt has its own filler.
+fill_disk() {
+  cat /dev/zero >>"$WORK/disk$1/filler" 2>/dev/null || true
+}
+
 # list_functions PREFIX: print the names of those functions, without the prefix.
 list_functions() {
   declare -F | sed -n "s/^declare -f $1//p"

@@ -13,7 +13,8 @@ SERVER_COUNT=${SERVER_COUNT:-6}
 
 start_store() {
   local number
-  create_volume "$SERVER_COUNT"
+  # A brick that fails a single write stays stale until the next heal, by default for 600 s.
+  VOLUME_OPTIONS="cluster.heal-timeout 5 ${VOLUME_OPTIONS:-}" create_volume "$SERVER_COUNT"
   for ((number = 0; number < SERVER_COUNT; number++)); do
     cat "/proc/$(get_brick_pid "$number")/cmdline" >"$WORK/brick$number.command"
   done
