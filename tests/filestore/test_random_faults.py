@@ -62,6 +62,7 @@ async def test_store_is_linearizable_and_converges(tmp_path, seed):
         file_size=1024 * block_size,
         volatile=seed % 2 == 0,
         use_proxies=True,
+        repairs_corruption=seed % 3 == 0,
         spare_server_count=1,
         move_rate=512 * block_size,
         max_dirty_extents=random.choice([None, 20]),

@@ -61,6 +61,7 @@ class StoreCluster:
         volatile=False,
         use_proxies=False,
         chunk_size=64 * KIB,
+        repairs_corruption=False,
         **options,
     ):
         options |= {"server_count": server_count, "chunk_size": chunk_size, "bugs": bugs or {}}
@@ -72,6 +73,8 @@ class StoreCluster:
         self.directory = directory
         self.servers = ReferenceTarget.get_server_names(scenario)
         contract = ReferenceTarget.get_contract(scenario)
+        if repairs_corruption:
+            contract = structs.replace(contract, repairs_corruption=True, heal_window=3.0)
         self.spec = create_spec(self.servers + GATEWAYS, scenario, contract, len(self.servers))
         self.layout = self.spec.layout
         self.processes = {}

@@ -1,73 +1,93 @@
-"""A server's replicas: plain sparse files. All methods block, and raise OSError."""
+"""A server's replicas of the shared files. All methods block, and raise OSError."""
 
 import errno
-import os
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from contextlib import closing
-from pathlib import Path
+from itertools import groupby
+from pathlib import PurePath
 
-import numpy as np
-
+from stamphunt.filestore.checksums import BlockChecksums
 from stamphunt.filestore.messages import Extent, Write
+from stamphunt.filestore.sparse_files import SparseFiles
 from stamphunt.filestore.topology import GroupTopology
 from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT, make_address
 from stamphunt.runtime.disk import Disk, File
-from stamphunt.runtime.undo_data import find_data_ranges
 
 FILES_DIRECTORY = "files"
-NO_SPACE_ERRORS = errno.ENOSPC, errno.EDQUOT
 
 
 class DataFiles:
-    def __init__(self, disk: Disk, topology: GroupTopology) -> None:
-        self._disk = disk
+    """Plain sparse files. An extent that is passed to a method lies in one chunk."""
+
+    def __init__(self, disk: Disk, topology: GroupTopology, has_checksums: bool) -> None:
+        layout = topology.layout
         self._topology = topology
-        self._layout = topology.layout
-        self._root = disk.directory / FILES_DIRECTORY
-        self._files: dict[int, File] = {}
-        self._unsynced_files: set[File] = set()
-        self.block_size = self._layout.block_size
+        self._files = SparseFiles(
+            disk,
+            disk.directory / FILES_DIRECTORY / layout.directory,
+            lambda file_index: PurePath(layout.get_path(file_index)).name,
+            layout.file_size,
+        )
+        self._checksums = BlockChecksums(disk, topology) if has_checksums else None
+        self._detects_damage = False
+        self._damaged_addresses: defaultdict[int, set[int]] = defaultdict(set)  # by group index
+        self.block_size = layout.block_size
         self.differing_block_count = 0  # found by `select_differences`
 
     def create_files(self, group_indexes: list[int]) -> None:
         """Durably create each file that has a chunk in the groups, at full size. Thread-safe."""
-        directory = self._root / self._layout.directory
-        self._disk.create_directory(directory)
-        for file_index in set().union(*map(self._topology.list_file_indexes, group_indexes)):
-            with closing(self._disk.open_file(self._get_path(file_index), create=True)) as file:
-                file.truncate(self._layout.file_size)
-                file.sync()
-        for path in directory, self._root, self._disk.directory:
-            self._disk.sync_directory(path)
+        self._files.create_files(set().union(*map(self._topology.list_file_indexes, group_indexes)))
+        if self._checksums:
+            self._checksums.create_files(group_indexes)
 
-    def read_blocks(self, address: int, block_count: int) -> bytes:
-        length = block_count * self.block_size
-        file = self._get_file(address >> FILE_SHIFT)
-        data = file.read((address & BLOCK_MASK) * self.block_size, length)
-        if len(data) < length:
-            path = self._layout.get_path(address >> FILE_SHIFT)
-            raise OSError(errno.EIO, f"the file ends before block {address & BLOCK_MASK}", path)
+    def rebuild_checksums(self, group_indexes: list[int]) -> None:
+        """Compute the checksums of data that was written without them."""
+        if self._checksums:
+            self._checksums.create_files(group_indexes)
+            for group_index in group_indexes:
+                for address, block_count in self.list_extents(group_index):
+                    data = self.read_unverified(address, block_count)
+                    self._checksums.store_checksums(address, data)
+
+    def enable_damage_detection(self) -> None:
+        self._detects_damage = self._checksums is not None
+
+    def get_damaged_addresses(self, group_index: int) -> set[int]:
+        """Return the blocks that a read has found damaged since they were last written."""
+        return self._damaged_addresses.get(group_index) or set()
+
+    def read_blocks(self, address: int, block_count: int) -> bytes | None:
+        """Return None if a block is damaged: it is unreadable, or does not match its checksum."""
+        data = self._read_intact(address, block_count)
+        if data is None and self._detects_damage:
+            self._damaged_addresses[self._topology.get_group_index(address)].update(
+                a for a in range(address, address + block_count) if not self._read_intact(a, 1)
+            )
         return data
 
+    def read_unverified(self, address: int, block_count: int) -> bytes:
+        """Return the stored bytes, or zeros if they are unreadable."""
+        return self._read_stored(address, block_count) or bytes(block_count * self.block_size)
+
+    def read_intact_blocks(self, addresses: Iterable[int]) -> list[Write]:
+        """Return those of the blocks that are not damaged."""
+        return [(address, data) for address in addresses if (data := self.read_blocks(address, 1))]
+
     def write_blocks(self, address: int, data: bytes) -> None:
-        file = self._get_file(address >> FILE_SHIFT)
-        file.write((address & BLOCK_MASK) * self.block_size, data)
-        self._unsynced_files.add(file)
+        offset = (address & BLOCK_MASK) * self.block_size
+        self._files.write_range(address >> FILE_SHIFT, offset, data)
+        if self._checksums:
+            self._checksums.store_checksums(address, data)
+            if self._damaged_addresses:
+                self._forget_damage(address, len(data) // self.block_size)
 
     def reserve_blocks(self, address: int, block_count: int) -> bool:
         """Return whether a write of the extent is now safe from a full disk."""
-        file = self._get_file(address >> FILE_SHIFT)
-        offset, length = (address & BLOCK_MASK) * self.block_size, block_count * self.block_size
+        byte_range = self._locate_extent(address, block_count)
         # A full XFS fails to allocate even a range that has no hole.
-        if os.lseek(file.descriptor, offset, os.SEEK_HOLE) >= offset + length:
-            return True
-        try:
-            file.allocate(offset, length)
-        except OSError as error:
-            if error.errno not in NO_SPACE_ERRORS:
-                raise
+        if not self._files.is_allocated(*byte_range) and not self._files.reserve_range(*byte_range):
             return False
-        return True
+        return not self._checksums or self._checksums.reserve_checksums(address, block_count)
 
     def find_unreservable(self, extents: Iterable[Extent]) -> list[int]:
         """Reserve the extents, and return the indexes of those for which there is no space."""
@@ -75,70 +95,75 @@ class DataFiles:
 
     def free_blocks(self, address: int, block_count: int) -> None:
         """Turn an extent into a hole, unless the disk is too full to record that."""
-        file = self._get_file(address >> FILE_SHIFT)
-        self._unsynced_files.add(file)
-        try:
-            file.punch_hole((address & BLOCK_MASK) * self.block_size, block_count * self.block_size)
-        except OSError as error:
-            if error.errno not in NO_SPACE_ERRORS:
-                raise
+        if self._files.free_range(*self._locate_extent(address, block_count)) and self._checksums:
+            self._checksums.free_checksums(address, block_count)
+        self._forget_damage(address, block_count)
 
     def select_differences(self, writes: Iterable[Write]) -> list[Write]:
-        """Return the runs of blocks that differ from the stored ones."""
+        """Return the runs of blocks that differ from the stored ones, or are damaged here."""
         size = self.block_size
-        differences = []
+        differences: list[Write] = []
         for address, data in writes:
-            stored = self.read_blocks(address, len(data) // size)
-            if stored == data:
+            if (stored := self._read_intact(address, len(data) // size)) == data:
+                self._forget_damage(address, len(data) // size)  # a power loss may have undone it
                 continue
-            if len(data) == size:
-                differences.append((address, data))
-                continue
-            words = np.frombuffer(stored, np.uint64) != np.frombuffer(data, np.uint64)
-            differs = words.reshape(-1, size // 8).any(axis=1)
-            edges = np.flatnonzero(np.diff(differs, prepend=False, append=False)).tolist()
-            for start, end in zip(edges[::2], edges[1::2], strict=True):
-                differences.append((address + start, data[start * size : end * size]))
-        for _, data in differences:
-            self.differing_block_count += len(data) // size
+            differs = [
+                block != (stored[i * size : (i + 1) * size] if stored else self._read_intact(a, 1))
+                for i, (a, block) in enumerate(split_blocks([(address, data)], size))
+            ]
+            start = 0
+            for is_different, run in groupby(differs):
+                end = start + len(list(run))
+                if is_different:
+                    differences.append((address + start, data[start * size : end * size]))
+                    self.differing_block_count += end - start
+                start = end
         return differences
 
     def take_unsynced_files(self) -> set[File]:
-        files, self._unsynced_files = self._unsynced_files, set()
-        return files
+        files = self._files.take_unsynced_files()
+        return files | self._checksums.take_unsynced_files() if self._checksums else files
 
     def list_extents(self, group_index: int) -> list[Extent]:
-        """Return the group's extents that are not holes, as of the last sync. Thread-safe."""
+        """Return the group's extents that are not holes. Thread-safe."""
+        topology = self._topology
         extents: list[Extent] = []
-        for file_index in self._topology.list_file_indexes(group_index):
-            for start, end in self._find_data(file_index):
+        for file_index in topology.list_file_indexes(group_index):
+            for start, end in self._files.list_ranges(file_index):
                 first, last = start // self.block_size, (end - 1) // self.block_size
-                pieces = self._topology.split_extent(
-                    make_address(file_index, first), last - first + 1
-                )
+                pieces = topology.split_extent(make_address(file_index, first), last - first + 1)
                 extents += (
-                    p for p in pieces if self._topology.get_group_index(p[0]) == group_index
+                    (address, block_count)
+                    for address, block_count in pieces
+                    if topology.get_group_index(address) == group_index
                 )
         return extents
 
-    def close(self) -> None:
-        while self._files:
-            self._files.popitem()[1].close()
+    def _locate_extent(self, address: int, block_count: int) -> tuple[int, int, int]:
+        """Return the file index, the offset and the length."""
+        size = self.block_size
+        return address >> FILE_SHIFT, (address & BLOCK_MASK) * size, block_count * size
 
-    def _find_data(self, file_index: int) -> list[tuple[int, int]]:
-        with self._get_path(file_index).open("rb", buffering=0) as stream:
-            return list(find_data_ranges(stream.fileno(), 0, self._layout.file_size))
+    def _read_stored(self, address: int, block_count: int) -> bytes | None:
+        try:
+            return self._files.read_range(*self._locate_extent(address, block_count))
+        except OSError as error:
+            if error.errno not in (errno.EIO, errno.ENOENT):
+                raise
+            return None
 
-    def _get_path(self, file_index: int) -> Path:
-        return self._root / self._layout.get_path(file_index)
+    def _read_intact(self, address: int, block_count: int) -> bytes | None:
+        data = self._read_stored(address, block_count)
+        if data and self._detects_damage and self._checksums:
+            return data if self._checksums.is_intact(address, data) else None
+        return data
 
-    def _get_file(self, file_index: int) -> File:
-        file = self._files.get(file_index)
-        if file is None:
-            file = self._files[file_index] = self._disk.open_file(self._get_path(file_index))
-            # Readahead would fill the page cache with holes, and make small writes slower.
-            os.posix_fadvise(file.descriptor, 0, 0, os.POSIX_FADV_RANDOM)
-        return file
+    def _forget_damage(self, address: int, block_count: int) -> None:
+        group_index = self._topology.get_group_index(address)
+        addresses = self._damaged_addresses[group_index]
+        addresses.difference_update(range(address, address + block_count))
+        if not addresses:
+            del self._damaged_addresses[group_index]
 
 
 def split_blocks(writes: Iterable[Write], block_size: int) -> Iterator[Write]:

@@ -15,6 +15,7 @@ from stamphunt.transport.connection import Connection
 from stamphunt.transport.method import Method, Request, Response
 
 _END_ADDRESS = (1 << 63) - 1
+_DAMAGE_RETRY_SECONDS = 0.1  # lets the primary repair a block that it has to copy
 _PING_DELAY_SECONDS = 0.1
 _DISK_TIMEOUT_SECONDS = 30.0  # for a follower that answers pings but not the call
 
@@ -81,13 +82,16 @@ class Follower:
         """Return the next round's share of the primary's content."""
         if not self._extents or (now := time.monotonic()) < self._next_copy_time:
             return []
-        copies = []
+        copies: list[Write] = []
         size = 0
         while self._extents:
             address, block_count = self._extents[0]
             if size + block_count * files.block_size > MAX_PAYLOAD_BYTES:
                 break
-            copies.append((address, files.read_blocks(address, block_count)))
+            if (data := files.read_blocks(address, block_count)) is None:
+                self._next_copy_time = now + _DAMAGE_RETRY_SECONDS
+                return copies
+            copies.append((address, data))
             size += block_count * files.block_size
             self._extents.popleft()
         if self.move_rate:

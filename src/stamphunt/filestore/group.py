@@ -12,13 +12,16 @@ from stamphunt.filestore.failure_detector import query_server, wait_for_event
 from stamphunt.filestore.membership import Membership
 from stamphunt.filestore.messages import (
     PROBE,
+    REPORT_DAMAGE,
     Leader,
     LocateRequest,
     SealReply,
 )
 from stamphunt.filestore.primary import HEARTBEAT_SECONDS, Primary
+from stamphunt.filestore.repair import REPAIR_INTERVAL_SECONDS, sample_damaged_blocks
 from stamphunt.filestore.replica import FollowerReplica
 from stamphunt.filestore.replica_bugs import ReplicaBugs
+from stamphunt.filestore.scrub import scrub_replica
 from stamphunt.filestore.server_context import ServerContext
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.store import MetadataUnavailableError
@@ -30,6 +33,7 @@ logger = logging.getLogger(__name__)
 _SILENCE_SECONDS = 2 * HEARTBEAT_SECONDS  # without a round, before the primary is probed
 _REPORTED_SILENCE_SECONDS = 0.1  # the same, if a gateway suspects the primary
 _CHECK_INTERVAL_SECONDS = 1.0
+_DAMAGE_CHECK_SECONDS = 0.2
 _RETRY_SECONDS = 0.2
 _STAGGER_SECONDS = 0.05
 
@@ -60,10 +64,32 @@ class Group:
     async def run(self) -> None:
         """Return once the replica has moved to another server, and its data here is deleted."""
         await self._storage.add_replica(self._group_index)
-        await self._monitor_leader()
+        async with asyncio.TaskGroup() as tasks:
+            damage_task = tasks.create_task(self._monitor_damage())
+            await self._monitor_leader()
+            damage_task.cancel()
         self._leader = self._leader_connection = None
         logger.info("group %d: deleting the replica", self._group_index)
         await self._storage.remove_replica(self._group_index)
+
+    async def _monitor_damage(self) -> None:
+        """Scrub the replica, and report its damaged blocks to the primary."""
+        contract, files = self._server.node.spec.contract, self._storage.files
+        if not contract.repairs_corruption:
+            return
+        await self._server.client_load.has_started.wait()
+        files.enable_damage_detection()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(scrub_replica(files, self._group_index, contract.heal_window))
+            while True:
+                damaged = sample_damaged_blocks(files, self._group_index)
+                if damaged.addresses and self._leader_connection is not None:
+                    self._leader_connection.notify(REPORT_DAMAGE, damaged)
+                elif damaged.addresses:
+                    self.request_repair(damaged.addresses)
+                await asyncio.sleep(
+                    REPAIR_INTERVAL_SECONDS if damaged.addresses else _DAMAGE_CHECK_SECONDS
+                )
 
     async def _monitor_leader(self) -> None:
         """Become the primary whenever there is none and this replica is in sync."""
@@ -97,6 +123,10 @@ class Group:
     def get_claimed_epoch(self) -> int:
         self._get_leader()  # a replica that is starting cannot be sealed, so it does not answer
         return self.claimed_epoch
+
+    def request_repair(self, addresses: list[int]) -> None:
+        if self.primary is not None:
+            self.primary.request_repair(addresses)
 
     def is_healed(self) -> bool:
         return self.primary is not None and self.primary.is_healed()

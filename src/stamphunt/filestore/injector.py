@@ -10,6 +10,7 @@ from pathlib import Path
 from msgspec import DecodeError, json
 
 from stamphunt.filestore.bugs import BugName
+from stamphunt.filestore.client_load import ClientLoad
 from stamphunt.filestore.messages import Write
 from stamphunt.filestore.options import parse_options
 from stamphunt.filestore.topology import get_server_name
@@ -17,11 +18,11 @@ from stamphunt.model.layout import FILE_SHIFT, split_address
 from stamphunt.runtime.context import NodeContext
 
 _LOG_DIRECTORY = "injections"
-_FIRST_BULK_SESSION_ID = 1 << 32  # sessions of the preflight check, the prefill and the read-back
 
 
 class Injector:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, client_load: ClientLoad) -> None:
+        self._has_client_load = client_load.has_started
         scenario = context.spec.scenario
         self._layout = context.spec.layout
         self._server_index = context.index
@@ -31,17 +32,9 @@ class Injector:
         self.bug_window = options.bug_window
         self.random = random.Random(f"{scenario.seed}/{context.name}")
         self.has_bugs = bool(self._probabilities)
-        self.has_client_load = False
-
-    def observe_write(self, session_id: int) -> None:
-        if session_id < _FIRST_BULK_SESSION_ID:
-            self.observe_client_load()
-
-    def observe_client_load(self) -> None:
-        self.has_client_load = True
 
     def is_active(self, *bugs: BugName) -> bool:
-        return self.has_client_load and any(bug in self._probabilities for bug in bugs)
+        return self._has_client_load.is_set() and any(bug in self._probabilities for bug in bugs)
 
     def should_inject(self, bug: BugName, address: int) -> bool:
         """Draw for one eligible block."""

@@ -73,7 +73,7 @@ class Round(Struct, array_like=True, gc=False):
     change: Change
     copies: list[Write]  # the primary's content before `change`, for a replica that catches up
     is_in_sync: bool  # if not, the replica has reserved no space for the writes
-    has_client_load: bool  # injected bugs are inactive before the first client write
+    has_client_load: bool  # see client_load.py
     move_cursor: int | None = None  # only in a move: lower addresses have been copied
 
 
@@ -98,6 +98,11 @@ class LocateRequest(Struct, array_like=True):
 class SealRequest(Struct, array_like=True):
     group_index: int
     leader: Leader
+
+
+class BlockList(Struct, array_like=True):
+    group_index: int
+    addresses: list[int]
 
 
 class ExtentRequest(Struct, array_like=True, gc=False):
@@ -125,11 +130,15 @@ IS_HEALED: Method[int, bool] = Method("filestore.is_healed", int, bool)
 PING: Method[None, None] = Method("filestore.ping", None, None)
 # Returns the epoch that the server leads or is claiming, or 0.
 PROBE: Method[int, int] = Method("filestore.probe", int, int)
+# A notification from a follower to its primary, repeated until the blocks are repaired.
+REPORT_DAMAGE: Method[BlockList, None] = Method("filestore.report_damage", BlockList, None)
 # Binds the replica to this connection. The methods below fail on any other connection.
 SEAL: Method[SealRequest, SealReply] = Method("filestore.seal", SealRequest, SealReply)
 # Returns the indexes of the extents for which there is no space.
 RESERVE: Method[ExtentRequest, list[int]] = Method("filestore.reserve", ExtentRequest, list[int])
 # Returns blocks for the primary to adopt, which only the bug reverse_heal produces.
 REPLICATE: Method[Round, list[Write]] = Method("filestore.replicate", Round, list[Write])
+# Returns those of the blocks that are intact.
+FETCH: Method[BlockList, list[Write]] = Method("filestore.fetch", BlockList, list[Write])
 LIST_EXTENTS: Method[int, list[Extent]] = Method("filestore.list_extents", int, list[Extent])
 WAIT_UNTIL_CONNECTED: Method[None, None] = Method("filestore.wait_until_connected", None, None)

@@ -8,6 +8,8 @@ from msgspec import Meta
 from stamphunt.filestore.bugs import BugName
 from stamphunt.model.scenario import KIB, MIB, Duration, Fraction, Scenario, Section, Size
 
+_UNTHROTTLED_BLOCK_WRITES_PER_SECOND = 50_000
+
 
 class ReferenceOptions(Section, frozen=True, kw_only=True):
     server_count: Annotated[int, Meta(ge=3, le=1000)] = 9
@@ -27,6 +29,10 @@ class ReferenceOptions(Section, frozen=True, kw_only=True):
             raise ValueError("move_rate=0 must be greater than 0")
         if self.chunk_size < 4 * KIB or self.chunk_size.bit_count() != 1:
             raise ValueError(f"chunk_size={self.chunk_size} is not a power of two of 4KiB or more")
+
+
+def estimate_block_write_rate(scenario: Scenario) -> float:
+    return scenario.workload.block_writes_per_second or _UNTHROTTLED_BLOCK_WRITES_PER_SECOND
 
 
 def parse_options(scenario: Scenario) -> ReferenceOptions:

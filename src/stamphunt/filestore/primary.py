@@ -10,6 +10,7 @@ committed data.
 import asyncio
 import logging
 import time
+from collections.abc import Sequence
 from contextlib import suppress
 
 from stamphunt.filestore.failure_detector import wait_for_event
@@ -28,6 +29,7 @@ from stamphunt.filestore.messages import (
     Write,
 )
 from stamphunt.filestore.primary_bugs import PrimaryBugs
+from stamphunt.filestore.repair import BlockRepairer
 from stamphunt.filestore.replica_bugs import ReplicaBugs
 from stamphunt.filestore.replica_set import DeposedError, FollowerSet
 from stamphunt.filestore.replica_state import merge_fences
@@ -64,6 +66,7 @@ class Primary:
         )
         self._queue = RequestQueue(self._index, server.storage.files.block_size)
         self._reserved_extents: set[Extent] = set()  # on every in-sync replica
+        self._repairer = BlockRepairer(server.storage.files, group_index)
         self._replica_bugs = replica_bugs
         self._bugs = PrimaryBugs(
             server.injector, server.storage.files, server.node.spec.contract.heal_window
@@ -80,6 +83,10 @@ class Primary:
             await self._run_rounds()
         except (DeposedError, MetadataUnavailableError) as error:
             logger.info("group %d: epoch ended by %r", self._group_index, error)
+
+    def request_repair(self, addresses: list[int]) -> None:
+        self._repairer.add_report(addresses)
+        self._has_work.set()
 
     def is_healed(self) -> bool:
         return self._replicas.is_healed()
@@ -119,7 +126,7 @@ class Primary:
                 return last_round_time
             interval = min(interval, self._bugs.get_round_interval())
         copy_times = [follower.get_copy_time() for follower in self._replicas.followers]
-        return min([last_round_time + interval, *copy_times])
+        return min(last_round_time + interval, self._repairer.get_repair_time(), *copy_times)
 
     def _should_hand_over(self) -> bool:
         """The preferred primary takes over once it has healed, which keeps the load even."""
@@ -127,41 +134,57 @@ class Primary:
         return self._index != membership.servers[0] and not membership.move and self.is_healed()
 
     async def _run_round(self) -> None:
-        if not self._replicas.can_serve:
-            await self._replicate_change([], {})
+        if self._repairer.get_repair_time() <= time.monotonic() and not await self._repair_blocks():
             return
-        reads, writes, fences = self._queue.take_operations()
-        outcomes = [(read.result, self._read_blocks(read)) for read in reads]
-        outcomes += ((fence.result, Status.OK) for fence in fences)
-        admitted = await self._admit_writes(writes)
-        if admitted is not None:
-            for write in admitted:
-                write.result.status = Status.UNKNOWN
-            new_fences: dict[int, int] = {}
-            merge_fences(
-                new_fences, ((f.operation.session_id, f.operation.sequence) for f in fences)
-            )
-            admitted, data = self._bugs.select_writes(admitted)
-            if await self._replicate_change(data, new_fences):
-                committed_at = time.monotonic()
-                self._bugs.finish_round(new_fences, committed_at)
-                for result, status in outcomes:
-                    result.status = status
-                for write in admitted:
-                    write.result.status, write.result.committed_at = Status.OK, committed_at
-            else:
-                self._bugs.abort_round()
-        self._queue.reply_to_taken()
+        if self._replicas.can_serve:
+            await self._execute_operations(*self._queue.take_operations())
+            self._queue.reply_to_taken()
+        else:
+            await self._replicate_change([], {})
 
-    def _read_blocks(self, read: QueuedOperation) -> Status:
-        operation = read.operation
-        try:
-            data = self._storage.files.read_blocks(operation.address, operation.block_count)
-        except OSError as error:
-            logger.warning("read failed: %s", error)
-            return Status.UNKNOWN
-        read.result.data = self._bugs.alter_read(read, data)
-        return Status.OK
+    async def _execute_operations(
+        self,
+        reads: list[QueuedOperation],
+        writes: list[QueuedOperation],
+        fences: list[QueuedOperation],
+    ) -> None:
+        """Set the results. They stay RETRY or UNKNOWN if an in-sync replica fails."""
+        if failed_reads := [read for read in reads if not self._read_blocks(read)]:
+            if not await self._repair_blocks():
+                return
+            for read in failed_reads:
+                self._read_blocks(read)
+        if (admitted := await self._admit_writes(writes)) is None:
+            return
+        for write in admitted:
+            write.result.status = Status.UNKNOWN
+        new_fences: dict[int, int] = {}
+        merge_fences(new_fences, ((f.operation.session_id, f.operation.sequence) for f in fences))
+        writes, data = self._bugs.select_writes(admitted)
+        if not await self._replicate_change(data, new_fences):
+            self._bugs.abort_round()
+            return
+        committed_at = time.monotonic()
+        self._bugs.finish_round(new_fences, committed_at)
+        for read in reads:
+            read.result.status = Status.OK if read.result.data else Status.UNKNOWN
+        for write in writes:
+            write.result.status, write.result.committed_at = Status.OK, committed_at
+        for fence in fences:
+            fence.result.status = Status.OK
+
+    def _read_blocks(self, read: QueuedOperation) -> bool:
+        """Set the data of the result, or return False if a block is damaged."""
+        data = self._storage.files.read_blocks(read.operation.address, read.operation.block_count)
+        if data is not None:
+            read.result.data = self._bugs.alter_read(read, data)
+        return data is not None
+
+    async def _repair_blocks(self) -> bool:
+        """Replace damaged blocks with intact copies. Return False if an in-sync replica failed."""
+        members = list(filter(self._replicas.is_member, self._replicas.followers))
+        blocks = await self._repairer.collect_blocks(members)
+        return not blocks or await self._replicate_change([], {}, blocks)
 
     async def _admit_writes(self, writes: list[QueuedOperation]) -> list[QueuedOperation] | None:
         """Return the writes that are not fenced and have space on every in-sync replica.
@@ -172,6 +195,7 @@ class Primary:
         unreserved: list[QueuedOperation] = []
         for write in writes:
             operation = write.operation
+            self._server.client_load.observe_write(operation.session_id)
             if (
                 operation.session_id in fences
                 and operation.sequence <= fences[operation.session_id]
@@ -204,8 +228,13 @@ class Primary:
             self._bugs.observe_refusal(writes[position].operation, servers)
         return True
 
-    async def _replicate_change(self, writes: list[Write], fences: dict[int, int]) -> bool:
-        """Run one round on all attached replicas. Return whether all in-sync ones completed it."""
+    async def _replicate_change(
+        self, writes: list[Write], fences: dict[int, int], repairs: Sequence[Write] = ()
+    ) -> bool:
+        """Run one round on all attached replicas. Return whether all in-sync ones completed it.
+
+        Each replica stores those of `repairs` that differ from its blocks.
+        """
         replicas, group_index = self._replicas, self._group_index
         trim = Trim.NONE
         if replicas.can_serve:
@@ -219,11 +248,13 @@ class Primary:
             follower_trim = trim if is_member else Trim.IN_SYNC
             change = Change(group_index, follower_trim, follower_writes, follower_fences)
             move_cursor = follower.get_move_cursor()
-            copies = follower.read_copies(self._storage.files)
-            has_client_load = self._server.injector.has_client_load
+            copies = list(repairs) or follower.read_copies(self._storage.files)
+            has_client_load = self._server.client_load.has_started.is_set()
             message = Round(change, copies, is_member, has_client_load, move_cursor)
             replies.append((follower, follower.call(REPLICATE, message)))
         writes = self._replica_bugs.alter_writes(self._bugs.add_refused_writes(self._index, writes))
+        if repairs:
+            writes = self._storage.files.select_differences(repairs) + writes
         if commit := self._storage.commit_change(Change(group_index, trim, writes, fences)):
             await commit
         is_committed = True

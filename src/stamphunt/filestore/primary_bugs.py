@@ -44,8 +44,6 @@ class PrimaryBugs:
         """Return the writes to acknowledge after the round, and the data to replicate in it."""
         if not self._injector.has_bugs:
             return writes, _get_data(writes)
-        for write in writes:
-            self._injector.observe_write(write.operation.session_id)
         writes = [write for write in writes if not self._stall_write(write.operation)]
         adopted, self._adopted = self._adopted, []
         if not self._injector.is_active(
@@ -70,7 +68,6 @@ class PrimaryBugs:
 
     def observe_refusal(self, operation: StoreOperation, server_indexes: list[int]) -> None:
         """Inject refused_write_applied: the replicas that had space do not roll the block back."""
-        self._injector.observe_write(operation.session_id)
         if not server_indexes or not self._injector.is_active("refused_write_applied"):
             return
         for block in split_blocks([(operation.address, operation.data)], self._files.block_size):

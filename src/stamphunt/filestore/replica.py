@@ -13,19 +13,22 @@ class FollowerReplica:
     def __init__(self, server: ServerContext, group_index: int, bugs: ReplicaBugs) -> None:
         self._storage = server.storage
         self._files = server.storage.files
-        self._injector = server.injector
+        self._client_load = server.client_load
         self._group_index = group_index
         self._bugs = bugs
 
     def reserve_space(self, extents: list[Extent]) -> list[int]:
         return self._files.find_unreservable(extents)
 
+    def read_blocks(self, addresses: list[int]) -> list[Write]:
+        return self._files.read_intact_blocks(addresses)
+
     def list_extents(self) -> Awaitable[list[Extent]]:
         return self._storage.list_extents(self._group_index)
 
     def apply_round(self, message: Round) -> Awaitable[list[Write]] | list[Write]:
         if message.has_client_load:
-            self._injector.observe_client_load()
+            self._client_load.observe_start()
         files, change = self._files, message.change
         copies = files.select_differences(message.copies)
         unreserved = copies if message.is_in_sync else copies + change.writes

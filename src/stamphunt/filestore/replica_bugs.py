@@ -76,7 +76,7 @@ class ReplicaBugs:
         return applied
 
     def _read_block(self, address: int) -> Write:
-        return address, self._files.read_blocks(address, 1)
+        return address, self._files.read_unverified(address, 1)
 
     def _tear_block(self, blocks: dict[int, bytes], address: int) -> bool:
         """A short write is taken for a complete one."""

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Awaitable
 
 from stamphunt.filestore import messages
+from stamphunt.filestore.client_load import ClientLoad
 from stamphunt.filestore.failure_detector import FailureDetector
 from stamphunt.filestore.group import Group
 from stamphunt.filestore.injector import Injector
@@ -24,6 +25,7 @@ class StoreServer:
 
     def __init__(self, context: NodeContext) -> None:
         topology = GroupTopology(context.spec)
+        client_load = ClientLoad(context)
         self._server = ServerContext(
             node=context,
             options=parse_options(context.spec.scenario),
@@ -32,7 +34,8 @@ class StoreServer:
             memberships=MembershipTable(context.metadata, topology),
             plans=PlanStore(context, topology),
             detector=FailureDetector(),
-            injector=Injector(context),
+            client_load=client_load,
+            injector=Injector(context, client_load),
         )
         self._groups: dict[int, Group] = {}  # by group index
         self._tasks: asyncio.TaskGroup | None = None  # None during recovery
@@ -84,6 +87,14 @@ class StoreServer:
         register(
             messages.REPLICATE,
             lambda r, peer: get_group(r.change.group_index).get_replica(peer).apply_round(r),
+        )
+        register(
+            messages.FETCH,
+            lambda r, peer: get_group(r.group_index).get_replica(peer).read_blocks(r.addresses),
+        )
+        register(
+            messages.REPORT_DAMAGE,
+            lambda r, _: get_group(r.group_index).request_repair(r.addresses),
         )
         register(
             messages.LIST_EXTENTS,

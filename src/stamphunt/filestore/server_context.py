@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from stamphunt.filestore.client_load import ClientLoad
 from stamphunt.filestore.failure_detector import FailureDetector
 from stamphunt.filestore.injector import Injector
 from stamphunt.filestore.membership import MembershipTable
@@ -21,4 +22,5 @@ class ServerContext:
     memberships: MembershipTable
     plans: PlanStore
     detector: FailureDetector
+    client_load: ClientLoad
     injector: Injector

@@ -13,11 +13,12 @@ from functools import partial
 
 from msgspec import Struct, msgpack
 
-from stamphunt.filestore.data_files import NO_SPACE_ERRORS, DataFiles, split_blocks
+from stamphunt.filestore.data_files import DataFiles, split_blocks
 from stamphunt.filestore.failure_detector import wait_for_event
 from stamphunt.filestore.messages import Change, Extent, Trim
-from stamphunt.filestore.options import parse_options
+from stamphunt.filestore.options import estimate_block_write_rate, parse_options
 from stamphunt.filestore.replica_state import ReplicaState
+from stamphunt.filestore.sparse_files import NO_SPACE_ERRORS
 from stamphunt.filestore.topology import REPLICA_COUNT, GroupTopology
 from stamphunt.filestore.wal import RECORD_OVERHEAD_BYTES, StoreLog
 from stamphunt.model.scenario import MIB, Scenario
@@ -32,7 +33,6 @@ _ENCODED_EXTENT_BYTES = 12
 _MAX_SNAPSHOT_BYTES = 4 * MIB
 _SEGMENT_SECONDS = 4
 _MAX_SEGMENT_BYTES = 128 * MIB
-_UNTHROTTLED_BLOCK_WRITES_PER_SECOND = 50_000
 _ENCODER = msgpack.Encoder()
 _decode_change = msgpack.Decoder(Change).decode
 
@@ -40,6 +40,7 @@ _decode_change = msgpack.Decoder(Change).decode
 class _Snapshot(Struct, array_like=True):
     disk_id: int
     replicas: dict[int, ReplicaState]  # by group index
+    has_checksums: bool = False
 
 
 def _compute_segment_bytes(scenario: Scenario, server_count: int) -> int:
@@ -47,7 +48,7 @@ def _compute_segment_bytes(scenario: Scenario, server_count: int) -> int:
 
     `journal/reference-store.md` has the measurements.
     """
-    rate = scenario.workload.block_writes_per_second or _UNTHROTTLED_BLOCK_WRITES_PER_SECOND
+    rate = estimate_block_write_rate(scenario)
     load_bytes = _SEGMENT_SECONDS * rate * scenario.block_size * REPLICA_COUNT / server_count
     # Many servers usually share one disk, so they get smaller logs.
     min_bytes = min(max(256 // server_count, 4), 16) * MIB
@@ -71,7 +72,8 @@ class Storage:
         self._applied_number = 0
         self._synced_number = 0
         self._sync_error: OSError | None = None
-        self.files = DataFiles(context.disk, topology)
+        self._has_checksums = context.spec.contract.repairs_corruption
+        self.files = DataFiles(context.disk, topology, self._has_checksums)
         self.disk_id = secrets.randbits(63)
         self.replicas = {
             group_index: ReplicaState()
@@ -127,10 +129,6 @@ class Storage:
         await asyncio.shield(self._sync_data_files())
         return await asyncio.to_thread(self.files.list_extents, group_index)
 
-    def close(self) -> None:
-        self._wal.close()
-        self.files.close()
-
     def _recover(self) -> None:
         recovery = self._wal.recover()
         if recovery is None:
@@ -141,6 +139,8 @@ class Storage:
             for change in map(_decode_change, recovery.payloads):
                 self.replicas.setdefault(change.group_index, ReplicaState())
                 self._update_state(change)
+            if not snapshot.has_checksums:
+                self.files.rebuild_checksums(list(self.replicas))
             # Only the last content of a block is written, so no block passes through older ones.
             writes = (w for data in recovery.unsynced_payloads for w in _decode_change(data).writes)
             for address, data in dict(split_blocks(writes, self.files.block_size)).items():
@@ -150,7 +150,7 @@ class Storage:
         self._applied_number = self._synced_number = self._wal.last_number
 
     def _encode_snapshot(self) -> bytes:
-        return _ENCODER.encode(_Snapshot(self.disk_id, self.replicas))
+        return _ENCODER.encode(_Snapshot(self.disk_id, self.replicas, self._has_checksums))
 
     def _enqueue_record(self, change: Change | None, payload: bytes) -> asyncio.Future[None]:
         future: asyncio.Future[None] = asyncio.get_running_loop().create_future()

@@ -127,7 +127,7 @@ class WindowBugs:
         """Draw the bugs for one written block, and return whether this round replicates it."""
 
         def read_old_data() -> bytes:
-            return flushed_data or self._files.read_blocks(address, 1)
+            return flushed_data or self._files.read_unverified(address, 1)
 
         injector = self._injector
         previous = self._recent_writes.get(address)

@@ -17,8 +17,14 @@ from stamphunt.filestore.membership import Membership, MembershipTable
 from stamphunt.filestore.messages import IS_HEALED, LAST_SEQUENCE
 from stamphunt.filestore.options import ReferenceOptions, parse_options
 from stamphunt.filestore.plan_store import PlanStore
+from stamphunt.filestore.scrub import can_scrub_in_time
 from stamphunt.filestore.server import run_server
-from stamphunt.filestore.topology import REPLICA_COUNT, GroupTopology, get_server_name
+from stamphunt.filestore.topology import (
+    MIN_IN_SYNC_COUNT,
+    REPLICA_COUNT,
+    GroupTopology,
+    get_server_name,
+)
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.model.placement import Placement
 from stamphunt.model.scenario import Contract, Scenario
@@ -27,6 +33,7 @@ from stamphunt.targets.directory import DirectoryReplicaReader
 from stamphunt.targets.protocol import ReplicaReader, Service, Target
 from stamphunt.targets.reference_session import ReferenceSession
 
+_HEAL_WINDOW_SECONDS = 10.0
 _THIRD_REPLICA_TIMEOUT_SECONDS = 20.0
 
 
@@ -44,7 +51,19 @@ class ReferenceTarget(Target):
 
     @classmethod
     def get_contract(cls, scenario: Scenario) -> Contract:
-        return Contract(consistency="linearizable", heal_window=10.0, confirms_fences=True)
+        """Checksums and scrubbing cost CPU time, so only a run with `corrupt_disk` has them."""
+        heal_window = scenario.contract.heal_window or _HEAL_WINDOW_SECONDS
+        repairs_corruption = any(fault.action == "corrupt_disk" for fault in scenario.faults) or (
+            "corrupt_disk" in scenario.get_fault_actions("server")
+            and can_scrub_in_time(scenario, heal_window)
+        )
+        return Contract(
+            consistency="linearizable",
+            heal_window=_HEAL_WINDOW_SECONDS,
+            confirms_fences=True,
+            min_durable_copies=MIN_IN_SYNC_COUNT,
+            repairs_corruption=repairs_corruption,
+        )
 
     @classmethod
     def get_server_names(cls, scenario: Scenario) -> list[str]:

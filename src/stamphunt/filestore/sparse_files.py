@@ -1,0 +1,92 @@
+"""Open sparse files of a fixed size. All methods block, and raise OSError."""
+
+import errno
+import os
+from collections.abc import Callable, Iterable
+from contextlib import closing
+from pathlib import Path
+
+from stamphunt.runtime.disk import Disk, File
+from stamphunt.runtime.undo_data import find_data_ranges
+
+NO_SPACE_ERRORS = errno.ENOSPC, errno.EDQUOT
+
+
+class SparseFiles:
+    """The files are numbered, and all in `directory`."""
+
+    def __init__(
+        self, disk: Disk, directory: Path, get_name: Callable[[int], str], file_size: int
+    ) -> None:
+        self._disk = disk
+        self._directory = directory
+        self._get_name = get_name
+        self._file_size = file_size
+        self._files: dict[int, File] = {}
+        self._unsynced_files: set[File] = set()
+
+    def create_files(self, numbers: Iterable[int]) -> None:
+        """Durably create the files that are missing. Thread-safe."""
+        self._disk.create_directory(self._directory)
+        for number in numbers:
+            with closing(self._disk.open_file(self._get_path(number), create=True)) as file:
+                file.truncate(self._file_size)
+                file.sync()
+        for path in self._directory, *self._directory.parents:
+            if path.is_relative_to(self._disk.directory):
+                self._disk.sync_directory(path)
+
+    def read_range(self, number: int, offset: int, length: int) -> bytes:
+        data = self._get_file(number).read(offset, length)
+        if len(data) < length:
+            path = str(self._get_path(number))
+            raise OSError(errno.EIO, f"the file ends before offset {offset + length}", path)
+        return data
+
+    def write_range(self, number: int, offset: int, data: bytes) -> None:
+        file = self._get_file(number)
+        file.write(offset, data)
+        self._unsynced_files.add(file)
+
+    def is_allocated(self, number: int, offset: int, length: int) -> bool:
+        return os.lseek(self._get_file(number).descriptor, offset, os.SEEK_HOLE) >= offset + length
+
+    def reserve_range(self, number: int, offset: int, length: int) -> bool:
+        """Allocate the range, and return False if the disk is full."""
+        return _try_on_full_disk(self._get_file(number).allocate, offset, length)
+
+    def free_range(self, number: int, offset: int, length: int) -> bool:
+        """Turn the range into a hole, and return False if the disk is too full to record that."""
+        file = self._get_file(number)
+        self._unsynced_files.add(file)
+        return _try_on_full_disk(file.punch_hole, offset, length)
+
+    def list_ranges(self, number: int) -> list[tuple[int, int]]:
+        """Return the byte ranges [start, end) that are not holes. Thread-safe."""
+        with self._get_path(number).open("rb", buffering=0) as stream:
+            return list(find_data_ranges(stream.fileno(), 0, self._file_size))
+
+    def take_unsynced_files(self) -> set[File]:
+        files, self._unsynced_files = self._unsynced_files, set()
+        return files
+
+    def _get_path(self, number: int) -> Path:
+        return self._directory / self._get_name(number)
+
+    def _get_file(self, number: int) -> File:
+        file = self._files.get(number)
+        if file is None:
+            file = self._files[number] = self._disk.open_file(self._get_path(number))
+            # Readahead would fill the page cache with holes, and make small writes slower.
+            os.posix_fadvise(file.descriptor, 0, 0, os.POSIX_FADV_RANDOM)
+        return file
+
+
+def _try_on_full_disk(change_range: Callable[[int, int], None], offset: int, length: int) -> bool:
+    try:
+        change_range(offset, length)
+    except OSError as error:
+        if error.errno not in NO_SPACE_ERRORS:
+            raise
+        return False
+    return True
