@@ -5,7 +5,7 @@
    others run until stopped: three history nodes with etcd, three client hosts, and the servers.
 
 Machine 0 first runs the bug-free store, which must get no finding. Add delay, loss, steps of the
-wall clocks and pauses meanwhile. It then runs a store with bugs that last 1 ms, which must be found.
+wall clocks and pauses meanwhile. It then runs two bugs that last 1 ms, which must be found.
 """
 
 import argparse
