@@ -111,9 +111,11 @@ def test_releases_are_compared_by_their_campaigns(tmp_path):
     old, new = tmp_path / "old", tmp_path / "new"
     run_stamphunt("campaign", scenario, "--budget=1s", "--label=1.0", "--output-directory", old)
     assert len(read_json(old / "campaign.json")["runs"]) == 1
+    assert (old / "seed-1/history").exists() and not (old / "seed-1/nodes").exists()
     options = ["--bug=lost_heal=0.5", "--stop-on-fail", "--label=<b>2.0", "--output-directory", new]
     output = run_stamphunt("campaign", scenario, *options, exit_code=1).stdout
     assert "fail in 1 of 1 run (seed 1)" in output and "after kill" in output
+    assert (new / "seed-1/nodes").exists()
     assert "&lt;b&gt;2.0" in (new / "report.html").read_text()
     assert ElementTree.parse(new / "junit.xml").getroot().get("failures") == "2"
 

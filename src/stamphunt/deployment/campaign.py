@@ -110,11 +110,15 @@ class _CampaignRunner:
         self._on_progress(f"seed {seed}: running; its progress is in {log_path}")
         start_time = time.monotonic()
         arguments = ["--resume"] if was_started else self._list_start_arguments(seed)
-        exit_code = await self._execute_run(directory, arguments, log_path)
-        last_line = log_path.read_text(errors="replace").strip().rpartition("\n")[2]
+        options = {
+            "output-directory": directory,
+            "cluster": self._settings.cluster_file,
+            "host-config": self._settings.host_config,
+        }
+        arguments += [f"--{name}={value}" for name, value in options.items() if value]
+        exit_code, error = await self._execute_command(["run", *arguments], log_path)
         if exit_code == EXIT_USAGE_ERROR:
-            message = log_path.read_text(errors="replace").rpartition("\nerror: ")[2]
-            raise ConfigurationError(f"seed {seed}: {message.strip().removeprefix('error: ')}")
+            raise ConfigurationError(f"seed {seed}: {error}")
         verdict: Verdict | None = None
         with contextlib.suppress(ConfigurationError):
             verdict = files.read_verdict(directory)
@@ -126,7 +130,7 @@ class _CampaignRunner:
         else:
             outcome, reasons = (
                 "inconclusive",
-                [f"the run ended early with exit code {exit_code}: {last_line}"],
+                [f"the run ended early with exit code {exit_code}: {error}"],
             )
         run = CampaignRun(
             seed=seed,
@@ -140,6 +144,10 @@ class _CampaignRunner:
         self._save_campaign()
         cause = [] if outcome == "pass" else reasons[:1]
         self._on_progress(": ".join([f"seed {seed}: {outcome} after {run.seconds:.0f} s", *cause]))
+        if outcome == "pass" and not (self._settings.keep_files or self._is_stopping):
+            exit_code, error = await self._execute_command(["clean", str(directory)], log_path)
+            if exit_code:
+                self._on_progress(f"warning: the files of seed {seed} were not removed: {error}")
 
     def _list_start_arguments(self, seed: int) -> list[str]:
         return [
@@ -150,16 +158,11 @@ class _CampaignRunner:
             *(f"--bug={bug}" for bug in self._settings.bugs),
         ]
 
-    async def _execute_run(self, directory: Path, arguments: list[str], log_path: Path) -> int:
-        options = {
-            "output-directory": directory,
-            "cluster": self._settings.cluster_file,
-            "host-config": self._settings.host_config,
-        }
+    async def _execute_command(self, arguments: list[str], log_path: Path) -> tuple[int, str]:
+        """Return the exit code, and the error message or else the last line of the output."""
         with log_path.open("ab") as log:
             process = await asyncio.create_subprocess_exec(
-                *(sys.executable, "-P", "-m", "stamphunt", "run", *arguments),
-                *(f"--{name}={value}" for name, value in options.items() if value),
+                *(sys.executable, "-P", "-m", "stamphunt", *arguments),
                 stdin=asyncio.subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
@@ -170,9 +173,13 @@ class _CampaignRunner:
         if self._is_stopping:
             process.terminate()
         try:
-            return await process.wait()
+            exit_code = await process.wait()
         finally:
             self._processes.remove(process)
+        output = log_path.read_text(errors="replace").strip()
+        return exit_code, output.rpartition("\nerror: " if "\nerror: " in output else "\n")[
+            2
+        ].removeprefix("error: ")
 
     def _stop_runs(self) -> None:
         if not self._is_stopping:
