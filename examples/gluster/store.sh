@@ -48,6 +48,10 @@ is_brick_connected() {
   done
 }
 
+is_volume_healed() {
+  [[ $(gluster volume heal v info | grep '^Number of entries' | sort -u) == 'Number of entries: 0' ]]
+}
+
 # Print the name of a brick on a new disk.
 create_brick() (
   flock 9
@@ -75,6 +79,7 @@ command_replace_brick() {
   brick=$(create_brick)
   run_gluster volume replace-brick v "$(get_server_name "$1")" "$brick" commit force
   wait_until is_brick_connected "$(get_server_number "$brick")"
+  wait_until is_volume_healed
 }
 
 # Moves the files off the server's replica set. The empty bricks stay in the volume.
