@@ -21,7 +21,7 @@ from stamphunt.audit.worker.judges import Judges
 from stamphunt.findings.collector import FindingCollector
 from stamphunt.judge.client import HistoryClient
 from stamphunt.model.heal_times import HealTimes
-from stamphunt.model.timeline import FaultEvent, FaultView
+from stamphunt.model.timeline import FaultView
 from stamphunt.model.units import format_size
 from stamphunt.runtime.context import NodeContext
 from stamphunt.targets.registry import load_adapter
@@ -111,11 +111,6 @@ class Auditor:
             self._is_durable,
         )
         await self._run_with_watches(self._final.run(is_settled))
-
-    def get_unaudited_faults(self) -> list[FaultEvent]:
-        """Return the server faults whose writes a round has yet to audit."""
-        is_audited = self._final is not None and self._final.is_complete
-        return [] if is_audited else self._rounds.get_unaudited_faults()
 
     def get_progress(self) -> AuditProgress:
         statistics = self._environment.workers.statistics

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from stamphunt.audit.extent_map import ExtentMap
+from stamphunt.audit.extent_map import ExtentMap, Servers
 from stamphunt.audit.placement_history import MAX_TRACKED_EXTENTS, PlacementHistory
 from stamphunt.audit.scope import Geometry, Units, merge_addresses
 from stamphunt.model.arrays import Int64Array
@@ -43,6 +43,11 @@ class Locator:
     def is_tracked(self, units: Units) -> bool:
         """Return whether `get_locations` can answer from `history`."""
         return self.has_table or int(units.members[-1]) < MAX_TRACKED_EXTENTS
+
+    async def query_replica_sets(self) -> set[Servers]:
+        """Return the store's replica sets, also if its replicas are not compared."""
+        table = await self._client.query_placement()
+        return {tuple(sorted(set(servers))) for servers in table.replica_sets}
 
     async def query_tracked_extents(self) -> None:
         """Bring `history` up to date."""

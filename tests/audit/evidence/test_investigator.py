@@ -1,9 +1,11 @@
 """The evidence that is added to a wrong read."""
 
 import pytest
+from msgspec import structs
 
 from stamphunt.model.records import RecordKind
 from tests.support.audit import start_cluster
+from tests.support.nodes import wait_until
 
 
 @pytest.mark.parametrize(
@@ -66,3 +68,30 @@ async def test_read_of_a_write_that_landed_after_its_fence(tmp_path):
         await cluster.record_read(7, hung)
         await cluster.run_final()
     assert cluster.list_findings() == [("late_write", 7, [0, 1, 2])]
+
+
+async def test_one_stale_replica_is_blamed_once_it_may_no_longer_lag(tmp_path):
+    async with start_cluster(tmp_path) as cluster:
+        old = await cluster.write(7)
+        await cluster.write(7, servers=[0, 2])
+        cluster.start_task(cluster.auditor.run_rounds())
+        await wait_until(lambda: cluster.ledger.count)
+        await cluster.record_read(7, old)
+    (finding,) = (item for item in cluster.ledger.findings if item.source == "read")
+    assert (finding.kind, finding.fault_location) == ("stale_read", "stored_bytes")
+
+
+@pytest.mark.parametrize("answers_placement", [True, False])
+async def test_copies_that_an_extent_has_left_are_no_evidence(tmp_path, answers_placement):
+    async with start_cluster(tmp_path, replica_sets=((0, 1, 2), (3, 4, 5))) as cluster:
+        store, old = cluster.store, await cluster.write(7)
+        assert await cluster.investigator.get_servers(7) == [0, 1, 2]
+        moved = structs.replace(store.placement, table=store.placement.table[::-1])
+        store.placement = store.visible_placement = moved
+        store.answers_placement = answers_placement
+        await cluster.write(7)
+        await cluster.record_read(7, old)
+    (finding,) = cluster.ledger.findings
+    location, state = ("read_path", "correct") if answers_placement else ("unknown", "unreachable")
+    assert (finding.kind, finding.fault_location) == ("stale_read", location)
+    assert [replica.state for replica in finding.replicas] == [state] * 3

@@ -15,6 +15,7 @@ from stamphunt.model.layout import make_address
 from stamphunt.model.records import RecordKind
 from stamphunt.stamp.blocks import generate_block
 from tests.support.audit import start_cluster
+from tests.support.nodes import wait_until
 
 THREE_SETS = ((0, 1, 2), (1, 2, 3), (3, 4, 0))
 SPARSE = 300  # a block outside the prefilled half of a file
@@ -354,3 +355,16 @@ async def test_sparse_sets_share_one_pass_over_the_block_index(tmp_path, monkeyp
     assert progress.blocks_read_back == len(addresses)
     assert [item[:2] for item in cluster.list_findings()] == [("lost_write", item) for item in lost]
     assert 120 // 7 <= len(window_starts) <= 120 // 7 + cluster.layout.shard_count
+
+
+@pytest.mark.parametrize("phase", ["rounds", "final"])
+async def test_file_system_without_hole_reporting_is_announced(tmp_path, phase):
+    options = {"file_blocks": 8192, "prefill_fraction": 0.01}
+    async with start_cluster(tmp_path, **options) as cluster:
+        cluster.store.servers_without_holes = [1]
+        if phase == "rounds":
+            cluster.start_task(cluster.auditor.run_rounds())
+        else:
+            assert_complete(await cluster.run_final())
+        (warning,) = await wait_until(lambda: cluster.auditor.get_progress().warnings)
+    assert "of server-1 reports" in warning and "64 MiB" in warning

@@ -62,9 +62,9 @@ async def test_lost_heal_is_reported_after_its_window_without_holding_up_other_s
         cluster.faults.end_faults()
         await wait_for_generations(cluster)
         assert cluster.list_findings() == [("replica_mismatch", make_address(1, 7), [5])]
-        assert cluster.auditor.get_unaudited_faults() == cluster.faults.events
+        assert not cluster.faults.health.is_audited([0, 1, 2])
         cluster.faults.advance(WINDOW)
-        await wait_until(lambda: not cluster.auditor.get_unaudited_faults())
+        await wait_until(lambda: cluster.faults.health.is_audited([0, 1, 2]))
     assert cluster.list_findings()[0] == ("replica_mismatch", 7, [1])
 
 
@@ -113,7 +113,7 @@ async def test_writes_during_a_fault_are_all_queued_when_others_are_sampled(tmp_
         cluster.faults.end_faults()
         await wait_for_generations(cluster)
         cluster.faults.advance(WINDOW)
-        await wait_until(lambda: not cluster.auditor.get_unaudited_faults())
+        await wait_until(lambda: cluster.faults.health.is_audited([0, 3, 4]))
     assert cluster.list_findings() == [("replica_mismatch", address, [4]) for address in lost]
 
 

@@ -1,7 +1,6 @@
 """A scanner that reads through the store's client interface. A failed read gives UNREADABLE."""
 
 import asyncio
-import contextlib
 import itertools
 import secrets
 from collections.abc import Iterator
@@ -14,6 +13,7 @@ from stamphunt.audit.timeouts import get_read_timeout
 from stamphunt.model.arrays import BoolArray, ByteArray, Int64Array
 from stamphunt.model.content import UNREADABLE, encode_file_observation
 from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.tasks import gather_results
 from stamphunt.stamp.kernels import identify_range
 from stamphunt.targets.protocol import BlockStatus, IoBatch, Session, Target, allocate_buffer
 
@@ -59,9 +59,7 @@ class _ClientScan:
             for ranges in self._scan.request.scope.iterate_ranges()
             for chunk in ranges.split(_BUFFER_SIZE // size, request_blocks, request_count)
         )
-        async with asyncio.TaskGroup() as group:
-            for _ in range(batch_count):
-                group.create_task(self._read_chunks(chunks))
+        await gather_results(self._read_chunks(chunks) for _ in range(batch_count))
 
     async def _read_chunks(self, chunks: Iterator[Chunk]) -> None:
         loop = asyncio.get_running_loop()
@@ -105,19 +103,19 @@ class _ClientScan:
         return contents
 
     async def _submit_batch(self, batch: IoBatch) -> BoolArray:
-        """Mark the requests that were completed in time."""
+        """Mark the requests that were completed in time, which is short after the first error."""
         is_complete = np.zeros(len(batch.addresses), np.bool_)
-        is_batch_complete = asyncio.Event()
-
-        def record_completions(indexes: Int64Array) -> None:
-            is_complete[indexes] = True
-            if is_complete.all():
-                is_batch_complete.set()
-
-        self._session.submit(batch, record_completions)
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(self._read_timeout):
-                await is_batch_complete.wait()
-        if not is_batch_complete.is_set():
+        completions: asyncio.Queue[Int64Array] = asyncio.Queue()
+        self._session.submit(batch, completions.put_nowait)
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + self._read_timeout
+        try:
+            async with asyncio.timeout_at(deadline) as timeout:
+                while not is_complete.all():
+                    is_complete[indexes := await completions.get()] = True
+                    if (batch.statuses[batch.offsets[indexes + 1] - 1] != BlockStatus.OK).any():
+                        deadline = min(deadline, loop.time() + _MAX_FAILING_SECONDS)
+                        timeout.reschedule(deadline)
+        except TimeoutError:
             self._scan.request_early_end()  # the session still owns a part of the buffer
-        return is_complete.copy()
+        return is_complete

@@ -13,11 +13,13 @@ from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.layout import split_address
 
 _FIRST_BATCH_DIVISOR = 4  # smaller first batches spread better over the hosts
+_GROWTH_FACTOR = 16
 _SCAN_OPTIONS = ScanOptions(keep_invalid_bytes=True, may_end_early=True)
 
 
 class ReadBackSweep(Sweep):
     _has_slow_failures = False
+    _slow_repeat_count = 1  # the blocks to read again in one step, where errors take seconds
 
     def _get_first_limit(self) -> int:
         return max(1, self._written_limit // _FIRST_BATCH_DIVISOR)
@@ -48,20 +50,24 @@ class ReadBackSweep(Sweep):
         self._services.deadline.note_progress()
 
     async def _repeat_blocks(self, extent_map: ExtentMap, addresses: Int64Array) -> None:
+        if self._has_slow_failures:
+            addresses = addresses[: self._slow_repeat_count]
         async with self._reserve_route() as client_index:
             outcome = await self._compare_ranges(
                 extent_map, Ranges.from_addresses(addresses), _SCAN_OPTIONS, None, client_index
             )
         self._apply_outcome(outcome, addresses[addresses < outcome.result.end])
+        self._slow_repeat_count = 1 if outcome.failed_reads else _GROWTH_FACTOR * len(addresses)
         if outcome.failed_reads is None:
             return
         self._note_read()
-        failed = outcome.failed_reads.addresses
+        self._has_slow_failures |= outcome.result.has_ended_early
+        failed = outcome.failed_reads.addresses[: 1 if self._has_slow_failures else None]
         file_index, block = split_address(int(failed[0]))
         path = self._environment.context.spec.layout.get_path(file_index)
         self.problem = f"the store answers their reads with errors, as in {path}, block {block}"
-        self.cursors.close_addresses(
-            await self._services.unreadable.resolve_blocks(
-                extent_map, failed, self._services.generation, self._note_read
-            )
-        )
+        unreadable, generation = self._services.unreadable, self._services.generation
+        resolved = await unreadable.resolve_blocks(extent_map, failed, generation, self._note_read)
+        self.cursors.close_addresses(resolved)
+        if self._has_slow_failures:
+            unreadable.stop_after_proven_loss()

@@ -5,6 +5,7 @@ set's last heal window has ended. So a finding is made before a later write eras
 """
 
 import asyncio
+import contextlib
 import logging
 import math
 from dataclasses import replace
@@ -28,7 +29,6 @@ from stamphunt.audit.worker.protocol import BatchLimits, ComparisonRequest
 from stamphunt.audit.worker.sources import SourceError
 from stamphunt.model.arrays import BoolArray
 from stamphunt.model.placement import ExtentState
-from stamphunt.model.timeline import FaultEvent
 from stamphunt.transport.method import RpcError
 
 logger = logging.getLogger(__name__)
@@ -41,8 +41,8 @@ _MAX_UNDECIDED_BLOCKS = 1 << 14  # per set
 _CALLS_PER_SECOND = 1000  # with many sets and shards, this lengthens the time between rounds
 _MIN_URGENT_PERIOD_SECONDS = 0.2
 _MAX_SCRUBBED_EXTENTS = 256  # per round, of an ExtentTarget
-_MAX_UNAUDITED_FAULTS = 8  # per set
 _TICK_SECONDS = 0.1
+_PLACEMENT_POLL_SECONDS = 1.0
 
 
 class Rounds:
@@ -65,26 +65,16 @@ class Rounds:
         self.verified_count = 0  # written replica blocks
 
     async def run(self) -> NoReturn:
+        if not self._is_enabled:
+            await self._trust_heal_deadlines()
         async with asyncio.TaskGroup() as group:
-            if self._is_enabled:
-                group.create_task(self._writes.run())
+            group.create_task(self._writes.run())
             while True:
                 self._writes.apply_placement()
                 if generation := self._writes.get_settled_generation():
                     self._start_rounds(group, generation)
                 self._mark_audited_sets()
                 await asyncio.sleep(_TICK_SECONDS)
-
-    def get_unaudited_faults(self) -> list[FaultEvent]:
-        health = self._faults.health
-        events = {
-            event.id: event
-            for servers in self._list_unaudited_sets()
-            for event in health.get_last_events(servers, _MAX_UNAUDITED_FAULTS)
-            if event.role == "server"
-            and (event.end_seconds or math.inf) > health.get_audit_time(servers)
-        }
-        return list(events.values()) if self._is_enabled else []
 
     def _list_unaudited_sets(self) -> list[Servers]:
         health, history = self._faults.health, self._locator.history
@@ -94,14 +84,23 @@ class Rounds:
         return self._unaudited_sets
 
     def _mark_audited_sets(self) -> None:
-        """Without rounds, only the contract says that a replica set has healed at its deadline."""
         health, now = self._faults.health, self._faults.get_time()
         for servers in self._list_unaudited_sets():
             fault_end = health.get_last_fault_end(servers)
-            if health.get_heal_deadline(servers) <= now and (
-                not self._is_enabled or fault_end <= self._writes.get_audited_time(servers)
-            ):
+            is_compared = fault_end <= self._writes.get_audited_time(servers)
+            if is_compared and health.get_heal_deadline(servers) <= now:
                 health.mark_audited(servers, fault_end)
+
+    async def _trust_heal_deadlines(self) -> NoReturn:
+        """Without rounds, only the contract says that a replica set has healed at its deadline."""
+        health = self._faults.health
+        while True:
+            with contextlib.suppress(RpcError):
+                if health.get_last_fault_begin(None) > -math.inf:
+                    for servers in await self._locator.query_replica_sets():
+                        if health.get_heal_deadline(servers) <= self._faults.get_time():
+                            health.mark_audited(servers, health.get_last_fault_end(servers))
+            await asyncio.sleep(_PLACEMENT_POLL_SECONDS)
 
     def _start_rounds(self, group: asyncio.TaskGroup, generation: Generation) -> None:
         now, queues = self._faults.get_time(), self._writes.queues

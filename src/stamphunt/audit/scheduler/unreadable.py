@@ -56,6 +56,12 @@ class UnreadableBlockCheck:
         self.has_proven_loss = False
         self.has_stopped_read_back = False  # the verdict is `fail`, and each error takes long
 
+    def stop_after_proven_loss(self) -> None:
+        """End the read-back if unreadable blocks have already made the verdict `fail`."""
+        waived_kinds = {waiver.kind for waiver in self._spec.scenario.waivers}
+        if self.has_proven_loss and FindingKind.UNREADABLE_BLOCK not in waived_kinds:
+            self.has_stopped_read_back = True
+
     async def resolve_blocks(
         self,
         extent_map: ExtentMap,
@@ -92,8 +98,7 @@ class UnreadableBlockCheck:
                 return resolved
             on_round()
             if round_count >= _MIN_ROUNDS and self._has_failed_long_enough(holding, start_seconds):
-                is_slow = any(item.result.has_ended_early for item in outcomes.values())
-                await self._report_loss(failed.select_blocks(is_lost), sorted(witnesses), is_slow)
+                await self._report_loss(failed.select_blocks(is_lost), sorted(witnesses))
                 return np.union1d(resolved, failing)
             await asyncio.sleep(_ROUND_PAUSE_SECONDS)
 
@@ -106,7 +111,7 @@ class UnreadableBlockCheck:
         deadline = self._faults.health.compute_deadline(None, start_seconds, seconds)
         return self.has_proven_loss or is_listed_as_lost or self._faults.get_time() >= deadline
 
-    async def _report_loss(self, lost: Observation, routes: list[int], is_slow: bool) -> None:
+    async def _report_loss(self, lost: Observation, routes: list[int]) -> None:
         if len(lost.addresses):
             summary = (
                 "After the heal window, every read of this acknowledged block failed through "
@@ -114,8 +119,6 @@ class UnreadableBlockCheck:
             )
             await self._environment.reporter.report_read_back(routes[0], lost, summary)
         self.has_proven_loss = True
-        waived_kinds = {waiver.kind for waiver in self._spec.scenario.waivers}
-        self.has_stopped_read_back |= is_slow and FindingKind.UNREADABLE_BLOCK not in waived_kinds
 
     async def _read_through_routes(
         self, extent_map: ExtentMap, addresses: Int64Array, generation: Generation

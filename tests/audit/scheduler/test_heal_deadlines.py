@@ -1,0 +1,102 @@
+"""Late heals, measured heal times, and stalls of the environment."""
+
+import pytest
+
+from tests.support.audit import start_cluster
+from tests.support.nodes import wait_until
+
+WINDOW = 1000.0  # passes only when a test advances the clock
+
+
+async def write_during_fault(cluster):
+    """Leave server 1 without a write, and return its stamp once the rounds have queued it."""
+    cluster.faults.begin_fault(1)
+    stamp = await cluster.write(7, servers=[0, 2])
+    for _ in range(2):
+        count = cluster.auditor.get_progress().round_count + 2
+        await wait_until(lambda count=count: cluster.auditor.get_progress().round_count >= count)
+        cluster.faults.end_faults()
+    return stamp
+
+
+@pytest.mark.parametrize("heal_share", [0.5, 1.5])
+async def test_heal_time_is_measured_and_a_late_one_is_reported(tmp_path, heal_share):
+    async with start_cluster(tmp_path, heal_window=WINDOW) as cluster:
+        auditor, faults = cluster.auditor, cluster.faults
+        cluster.start_task(auditor.run_rounds())
+        stamp = await write_during_fault(cluster)
+        assert not faults.health.is_audited([0, 1, 2])
+        if heal_share > 1:
+            faults.advance(WINDOW)
+            await wait_until(lambda: faults.health.is_audited([0, 1, 2]))
+            assert cluster.list_findings() == [("replica_mismatch", 7, [1])]
+            assert auditor.get_progress().heal_times.unhealed_fault_count == 1
+        cluster.store.apply_write(7, stamp)
+        faults.advance(0.5 * WINDOW)
+        await wait_until(lambda: auditor.get_progress().heal_times.fault_count)
+        await wait_until(lambda: all(item.heal_seconds for item in cluster.ledger.findings))
+        times = auditor.get_progress().heal_times
+        await wait_until(lambda: cluster.context.metadata.get("audit/heal_times"))
+        cluster.start_coordinator()
+        cluster.start_task(cluster.auditor.run_rounds())
+        await wait_until(lambda: cluster.auditor.get_progress().heal_times == times)
+        await cluster.collector.load()
+    expected_seconds = pytest.approx(heal_share * WINDOW + 75, abs=75)
+    assert (times.fault_count, times.unhealed_fault_count) == (1, 0)
+    assert times.max_seconds == expected_seconds
+    assert cluster.list_findings() == [("late_heal", 7, [1])][: heal_share > 1]
+    assert all(finding.heal_seconds == expected_seconds for finding in cluster.ledger.findings)
+
+
+@pytest.mark.parametrize("repair", ["overwrite", "second fault"])
+async def test_repair_by_another_event_is_no_late_heal(tmp_path, repair):
+    async with start_cluster(tmp_path, heal_window=WINDOW) as cluster:
+        cluster.start_task(cluster.auditor.run_rounds())
+        stamp = await write_during_fault(cluster)
+        cluster.faults.advance(WINDOW)
+        await wait_until(lambda: cluster.faults.health.is_audited([0, 1, 2]))
+        if repair == "overwrite":
+            await cluster.write(7)
+        else:
+            cluster.faults.begin_fault(1)
+            cluster.store.apply_write(7, stamp)
+            cluster.faults.end_faults()
+        await wait_until(lambda: not cluster.auditor._late_heals._mismatches)
+    assert cluster.list_findings() == [("replica_mismatch", 7, [1])]
+
+
+async def test_final_audit_waits_for_a_late_heal_before_its_read_back(tmp_path):
+    async with start_cluster(tmp_path, heal_window=WINDOW) as cluster:
+        stamp = await cluster.write(7, servers=[0, 2])
+        task = cluster.start_task(cluster.auditor.run_final(is_settled=True))
+        await wait_until(lambda: "late_heal" in cluster.auditor.get_progress().waiting_for)
+        assert not cluster.store.read_back_counts
+        cluster.store.apply_write(7, stamp)
+        await task
+    assert cluster.list_findings() == [("late_heal", 7, [1])]
+
+
+@pytest.mark.parametrize("is_healed", [True, False])
+async def test_stall_that_is_reported_after_the_read_extends_the_window(tmp_path, is_healed):
+    async with start_cluster(tmp_path, heal_window=WINDOW) as cluster:
+        faults, auditor = cluster.faults, cluster.auditor
+        faults.begin_fault(1)
+        stamp = await cluster.write(7, servers=[0, 2])
+        faults.end_faults()
+        faults.advance(WINDOW)
+
+        def report_stall():
+            if len(faults.events) == 1:
+                faults.add_stall(0.5 * WINDOW, 0.8 * WINDOW)
+
+        cluster.store.before_replica_read = lambda _: setattr(faults, "on_refresh", report_stall)
+        task = cluster.start_task(auditor.run_final(is_settled=True))
+        await wait_until(lambda: auditor.get_progress().replica_blocks_pending == 3)
+        assert cluster.ledger.count == 0
+        if is_healed:
+            cluster.store.apply_write(7, stamp)
+        faults.advance(0.3 * WINDOW)
+        await wait_until(lambda: task.done() or cluster.ledger.count)
+        await cluster.run_until_done(task)
+    assert cluster.list_findings() == ([] if is_healed else [("replica_mismatch", 7, [1])])
+    assert auditor.get_progress().audited_bytes_by_server["server-0"] < 550 * 4096  # no restart
