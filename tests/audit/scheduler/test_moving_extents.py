@@ -1,6 +1,7 @@
 """Stores that place each extent by itself, move it, and get new servers."""
 
 import asyncio
+import os
 import random
 import shutil
 

@@ -101,6 +101,11 @@ class Scan:
             self.add_entries(addresses[differs], contents[differs])
             # UNREADABLE and MISSING are the only negative IDs without a digest, and without bytes.
             read_count -= int(np.count_nonzero((contents < 0) & (contents >= MISSING)))
+            if (is_missing := contents == MISSING).any():
+                read = Ranges.from_addresses(np.unique(addresses[~is_missing]))
+                chunk = list(
+                    zip(read.starts.tolist(), (read.ends - read.starts).tolist(), strict=True)
+                )
             if self.request.options.keep_invalid_bytes:
                 self._keep_bytes(addresses, np.flatnonzero(contents < MISSING), buffer)
         with self._lock:

@@ -111,9 +111,9 @@ class Judges:
         )
         # Dense blocks are in few regions, whose shards reach `limit` long before the others.
         dense_count = -(-written_count // self._layout.region_blocks)
-        ends = sorted(shard.end for shard in shards)
-        if 2 * dense_count < len(shards) and ends[0] < end:
-            end, limit = min(end, ends[dense_count]), written_count // dense_count
+        shard_ends = sorted(shard.end for shard in shards)
+        if 2 * dense_count < len(shards) and shard_ends[0] < end:
+            end, limit = min(end, shard_ends[dense_count]), written_count // dense_count
             shards = await self.search_shards(
                 scope.clip(0, end), generation, limit, None, excludes_holes, traffic
             )
