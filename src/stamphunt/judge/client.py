@@ -195,7 +195,8 @@ class HistoryClient:
         """Call once. Pings detect a paused or cut-off judge long before `timeout`."""
         ping_timeout = factor * _PING_TIMEOUT_SECONDS
         try:
-            connection = await asyncio.wait_for(self._network.get_connection(name), ping_timeout)
+            async with asyncio.timeout(ping_timeout):
+                connection = await self._network.get_connection(name)
         except TimeoutError:
             raise RpcTimeoutError(f"cannot connect to {name} within {ping_timeout} s") from None
         reply = connection.call(method, request, timeout and factor * timeout)
