@@ -8,7 +8,7 @@ import signal
 import psutil
 import pytest
 
-from stamphunt.filestore.bugs import DEFAULT_PROBABILITIES
+from stamphunt.filestore.bugs import BLOCK_BUG_PROBABILITIES
 from tests.support.runs import Run, is_alive, run_command, wait_until
 
 
@@ -28,7 +28,7 @@ def test_bug_free_store_is_pending_in_the_heal_window_and_then_passes(tmp_path):
 
 
 # lost_move needs a move; see test_rebalancing.py.
-@pytest.mark.parametrize("bug", [bug for bug in DEFAULT_PROBABILITIES if bug != "lost_move"])
+@pytest.mark.parametrize("bug", [bug for bug in BLOCK_BUG_PROBABILITIES if bug != "lost_move"])
 def test_bug_is_reported_with_evidence_on_injected_blocks_only(bug, tmp_path):
     with Run(tmp_path).start("--bug", bug) as run:
         run.wait_for_verdict("fail")

@@ -3,15 +3,13 @@
 import asyncio
 import hashlib
 import itertools
-import json
 from random import Random
 
 import pytest
 
-from stamphunt.filestore.bugs import DEFAULT_PROBABILITIES
+from stamphunt.filestore.bugs import BLOCK_BUG_PROBABILITIES
 from stamphunt.model.layout import make_address
 from stamphunt.targets.protocol import BlockStatus
-from stamphunt.targets.reference import ReferenceTarget
 from tests.support.filestore_cluster import StoreCluster
 from tests.support.filestore_oracle import RecordedLoad
 from tests.support.nodes import wait_until
@@ -33,16 +31,12 @@ EFFECTS = {
 }
 
 
-def read_injections(directory):
-    return [json.loads(line) for line in ReferenceTarget.read_injections(directory).splitlines()]
-
-
 async def wait_for_writes(load, status, block_count):
     expected_count = load.counts[status] + block_count
     await wait_until(lambda: load.counts[status] >= expected_count)
 
 
-@pytest.mark.parametrize("bug", DEFAULT_PROBABILITIES)
+@pytest.mark.parametrize("bug", BLOCK_BUG_PROBABILITIES)
 async def test_bug_affects_only_logged_blocks(tmp_path, bug):
     probability, is_nonlinearizable, is_divergent = EFFECTS[bug]
     async with StoreCluster(
@@ -63,7 +57,7 @@ async def test_bug_affects_only_logged_blocks(tmp_path, bug):
             for server_index in itertools.cycle([2, 3]):
                 await cluster.target.run_command("replace_server", server_index)
                 await cluster.wait_for_moves()
-                if len(read_injections(tmp_path)) >= 50:
+                if len(cluster.read_injections()) >= 50:
                     break
         await asyncio.sleep(1)  # stale copies and write-back buffers expire
         await load.read_all_blocks()
@@ -73,7 +67,7 @@ async def test_bug_affects_only_logged_blocks(tmp_path, bug):
         nonlinearizable = load.find_nonlinearizable_blocks()
         divergent = load.find_divergent_blocks(contents)
 
-        injections = read_injections(tmp_path)
+        injections = cluster.read_injections()
         assert {injection["bug"] for injection in injections} == {bug}
         digests = {}
         for injection in injections:
@@ -89,11 +83,11 @@ async def test_bug_affects_only_logged_blocks(tmp_path, bug):
 
 
 async def test_bugs_spare_the_prefill_and_the_probe_file(tmp_path):
-    async with StoreCluster(tmp_path, bugs=dict.fromkeys(DEFAULT_PROBABILITIES, 1.0)) as cluster:
+    async with StoreCluster(tmp_path, bugs=dict.fromkeys(BLOCK_BUG_PROBABILITIES, 1.0)) as cluster:
         probe = make_address(cluster.layout.file_count, 0)
         for session_id, address in (1 << 32, 0), (2, probe):
             session = await cluster.target.open_session(0, session_id)
             data = Random(session_id).randbytes(100 * 4096)
             await cluster.write_until_acknowledged(session, address, data)
             assert await cluster.read_until_successful(session, address, 100) == data
-        assert read_injections(tmp_path) == []
+        assert cluster.read_injections() == []

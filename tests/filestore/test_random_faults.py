@@ -9,6 +9,7 @@ import pytest
 
 from stamphunt.targets.protocol import BlockStatus
 from tests.support.filestore_cluster import GATEWAYS, StoreCluster
+from tests.support.filestore_files import FileLoad
 from tests.support.filestore_oracle import RecordedLoad, WriteRecord, is_linearizable
 from tests.support.nodes import METADATA_OWNER, wait_until
 
@@ -68,8 +69,9 @@ async def test_store_is_linearizable_and_converges(tmp_path, seed):
         max_dirty_extents=random.choice([None, 20]),
     ) as cluster:
         load = RecordedLoad(cluster, random)
+        file_load = FileLoad(cluster, Random(seed))
         busy_names = set()
-        async with load.run():
+        async with load.run(), file_load.run():
             # Wiping a second server could destroy both copies of an acknowledged write.
             await asyncio.gather(
                 *(
@@ -87,7 +89,13 @@ async def test_store_is_linearizable_and_converges(tmp_path, seed):
         await cluster.wait_for_in_sync(lambda in_sync: len(in_sync) == 3)
         assert await load.read_all_blocks() == contents
         assert load.counts[BlockStatus.OK] and load.counts[BlockStatus.UNKNOWN]
-        print(load.counts)
+
+        async def are_files_right():
+            return not await file_load.find_wrong_directories()
+
+        assert file_load.counts[0] and not file_load.misread_directories
+        await wait_until(are_files_right)
+        print(load.counts, file_load.counts)
 
 
 @pytest.mark.parametrize(

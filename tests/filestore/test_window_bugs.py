@@ -17,7 +17,7 @@ BUGS = ["stale_replica", "early_ack", "dropped_overwrite"]
 async def test_window_counts_from_the_writers_acknowledgement(tmp_path, bug, window):
     async with StoreCluster(tmp_path, bugs={bug: 1.0}, bug_window=window) as cluster:
         results = asyncio.Queue()
-        client = GatewayClient(cluster.context.network, "gateway-0", results.put_nowait)
+        client = GatewayClient(cluster.context.network, 0, results.put_nowait)
 
         async def execute(kind, address, issued_at, data=b""):
             client.submit(

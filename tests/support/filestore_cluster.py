@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import logging
 import multiprocessing
 import os
@@ -192,6 +193,9 @@ class StoreCluster:
             return all(predicate(m.in_sync) for m in await self.get_memberships())
 
         await wait_until(check_groups)
+
+    def read_injections(self):
+        return list(map(json.loads, ReferenceTarget.read_injections(self.directory).splitlines()))
 
     def get_replica_path(self, server_index, file_index):
         return self.directory / f"server-{server_index}/files" / self.layout.get_path(file_index)

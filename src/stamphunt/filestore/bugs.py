@@ -1,4 +1,4 @@
-"""The switchable bugs. `docs/reference-store.md` says which blocks are eligible for each."""
+"""The switchable bugs. `docs/reference-store.md` says what is eligible for each."""
 
 from typing import Literal
 
@@ -14,10 +14,15 @@ BugName = Literal[
     "reverse_heal",
     "dropped_overwrite",
     "lost_move",
+    "size_before_data",
+    "lost_truncation",
+    "resurrected_file",
+    "lost_rename",
+    "stale_merge",
 ]
 
-# Per eligible block. Each gives a few dozen injections in the default scenario.
-DEFAULT_PROBABILITIES: dict[str, float] = {
+# Per eligible block.
+BLOCK_BUG_PROBABILITIES: dict[str, float] = {
     "lost_heal": 0.03,
     "torn_write": 0.001,
     "stale_replica": 0.005,
@@ -30,3 +35,12 @@ DEFAULT_PROBABILITIES: dict[str, float] = {
     "dropped_overwrite": 0.03,
     "lost_move": 0.3,
 }
+# Per eligible file operation.
+FILE_BUG_PROBABILITIES: dict[str, float] = {
+    "size_before_data": 0.2,
+    "lost_truncation": 1.0,
+    "resurrected_file": 1.0,
+    "lost_rename": 1.0,
+    "stale_merge": 0.2,
+}
+DEFAULT_PROBABILITIES = BLOCK_BUG_PROBABILITIES | FILE_BUG_PROBABILITIES

@@ -13,6 +13,7 @@ from stamphunt.filestore.messages import (
     Status,
     StoreOperation,
 )
+from stamphunt.model.process_names import format_name
 from stamphunt.transport.connection import Connection
 from stamphunt.transport.method import ConnectError, RpcError
 from stamphunt.transport.network import Network
@@ -28,9 +29,9 @@ ResultCallback = Callable[[list[Result]], None]
 class GatewayClient:
     """Gives every operation exactly one result. It is UNKNOWN if the gateway is lost."""
 
-    def __init__(self, network: Network, gateway_name: str, on_results: ResultCallback) -> None:
+    def __init__(self, network: Network, host_index: int, on_results: ResultCallback) -> None:
         self._network = network
-        self._gateway_name = gateway_name
+        self._gateway_name = format_name("gateway", host_index)
         self._on_results = on_results
         self._connection: Connection | None = None
         self._connect_task: asyncio.Task[None] | None = None

@@ -89,9 +89,9 @@ class DataFiles:
             return False
         return not self._checksums or self._checksums.reserve_checksums(address, block_count)
 
-    def find_unreservable(self, extents: Iterable[Extent]) -> list[int]:
+    def find_unreservable(self, extents: Iterable[Extent]) -> set[int]:
         """Reserve the extents, and return the indexes of those for which there is no space."""
-        return [index for index, extent in enumerate(extents) if not self.reserve_blocks(*extent)]
+        return {index for index, extent in enumerate(extents) if not self.reserve_blocks(*extent)}
 
     def free_blocks(self, address: int, block_count: int) -> None:
         """Turn an extent into a hole, unless the disk is too full to record that."""

@@ -4,16 +4,24 @@ import asyncio
 import math
 import time
 from collections import deque
-from collections.abc import Iterable
 from typing import Any
 
-from stamphunt.filestore.data_files import DataFiles
 from stamphunt.filestore.failure_detector import FailureDetector
-from stamphunt.filestore.messages import MAX_PAYLOAD_BYTES, PING, Extent, SealReply, Write
+from stamphunt.filestore.messages import (
+    MAX_PAYLOAD_BYTES,
+    PING,
+    Content,
+    Extent,
+    Listing,
+    SealReply,
+)
 from stamphunt.filestore.replica_state import merge_extents, merge_fences
+from stamphunt.filestore.storage import Storage
+from stamphunt.filestore.tree.file_tree import count_needed_bytes
 from stamphunt.transport.connection import Connection
 from stamphunt.transport.method import Method, Request, Response
 
+_ENTRY_COST_BYTES = 8192  # a file or a directory counts as this much more than its data
 _END_ADDRESS = (1 << 63) - 1
 _DAMAGE_RETRY_SECONDS = 0.1  # lets the primary repair a block that it has to copy
 _PING_DELAY_SECONDS = 0.1
@@ -23,7 +31,7 @@ _DISK_TIMEOUT_SECONDS = 30.0  # for a follower that answers pings but not the ca
 class Follower:
     """Lives as long as its connection, which any failure closes.
 
-    Invariant: between rounds it equals the primary, except in the extents that remain to be copied.
+    Invariant: between rounds it equals the primary, except in what remains to be copied.
     """
 
     def __init__(
@@ -37,6 +45,7 @@ class Follower:
         """`move_rate` limits the copied bytes per second. It is set for a move's destination."""
         self._detector = detector
         self._extents: deque[Extent] | None = None  # to copy; None while they are being listed
+        self._paths: deque[str] = deque()  # to copy
         self._next_copy_time = 0.0
         self._has_fences = False
         self._watcher: asyncio.Task[None] | None = None
@@ -49,14 +58,14 @@ class Follower:
 
     @property
     def is_caught_up(self) -> bool:
-        return self._has_fences and self._extents is not None and not self._extents
+        return self._has_fences and self._extents is not None and not self._has_copies()
 
     def attach(self) -> None:
         self.is_attached = True
 
     def get_copy_time(self) -> float:
         """Return the monotonic time at which it needs a round in order to catch up."""
-        return self._next_copy_time if self._extents or not self._has_fences else math.inf
+        return self._next_copy_time if self._has_copies() or not self._has_fences else math.inf
 
     def get_move_cursor(self) -> int | None:
         """Return the address below which a move has copied everything, or None without a move."""
@@ -66,8 +75,9 @@ class Follower:
             return 0
         return next((address for address, _ in self._extents), _END_ADDRESS)
 
-    def schedule_copies(self, extents: Iterable[Extent]) -> None:
-        self._extents = deque(merge_extents(extents))
+    def schedule_copies(self, first: Listing, second: Listing) -> None:
+        self._extents = deque(merge_extents(first.extents + second.extents))
+        self._paths = deque(sorted({*first.paths, *second.paths}))
 
     def select_fences(self, stored: dict[int, int], added: dict[int, int]) -> dict[int, int]:
         """Return the write fences for its next round. The first one includes those `stored`."""
@@ -78,22 +88,23 @@ class Follower:
         merge_fences(fences, added.items())
         return fences
 
-    def read_copies(self, files: DataFiles) -> list[Write]:
+    def read_copies(self, storage: Storage) -> Content | None:
         """Return the next round's share of the primary's content."""
-        if not self._extents or (now := time.monotonic()) < self._next_copy_time:
-            return []
-        copies: list[Write] = []
-        size = 0
-        while self._extents:
+        if not self._has_copies() or (now := time.monotonic()) < self._next_copy_time:
+            return None
+        copies, size = Content([], []), 0
+        while self._extents and size < MAX_PAYLOAD_BYTES:
             address, block_count = self._extents[0]
-            if size + block_count * files.block_size > MAX_PAYLOAD_BYTES:
-                break
-            if (data := files.read_blocks(address, block_count)) is None:
+            if (data := storage.files.read_blocks(address, block_count)) is None:
                 self._next_copy_time = now + _DAMAGE_RETRY_SECONDS
                 return copies
-            copies.append((address, data))
-            size += block_count * files.block_size
+            copies.blocks.append((address, data))
+            size += len(data)
             self._extents.popleft()
+        while self._paths and size < MAX_PAYLOAD_BYTES:
+            entry = storage.tree.read_entry(self._paths.popleft())
+            copies.files.append(entry)
+            size += _ENTRY_COST_BYTES + count_needed_bytes([entry])
         if self.move_rate:
             self._next_copy_time = now + size / self.move_rate
         return copies
@@ -110,6 +121,9 @@ class Follower:
 
         reply.add_done_callback(finish_call)
         return reply
+
+    def _has_copies(self) -> bool:
+        return bool(self._extents or self._paths)
 
     def _start_watcher(self, reply: asyncio.Future[Any]) -> None:
         self._watcher = asyncio.create_task(self._watch_call(reply))

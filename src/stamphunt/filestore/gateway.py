@@ -116,7 +116,7 @@ class _GroupRoute:
         while self.queue and len(batch) < _MAX_BATCH_OPERATIONS:
             operation = self.queue[0].operation
             written_bytes += len(operation.data)
-            if operation.kind is Kind.READ:
+            if operation.kind is not Kind.WRITE:
                 read_bytes += operation.block_count * self._block_size
             if batch and (written_bytes > MAX_PAYLOAD_BYTES or read_bytes > MAX_READ_BYTES):
                 break
@@ -153,7 +153,7 @@ class _GroupRoute:
         """A write that may have reached a primary is never sent again."""
         results = []
         for operation in operations:
-            is_write = operation.kind is Kind.WRITE
+            is_write = operation.kind in (Kind.WRITE, Kind.FILE_CHANGE)
             self._has_write_error &= not is_write
             results.append(Result(operation.id, Status.UNKNOWN if is_write else Status.RETRY))
         return results

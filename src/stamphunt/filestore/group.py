@@ -163,9 +163,7 @@ class Group:
     async def _describe_replica(self, epoch: int) -> SealReply:
         await self._storage.wait_for_commits()
         state = self._storage.replicas[self._group_index]
-        return SealReply(
-            epoch, self._storage.disk_id, state.uncommitted_extents, state.dirty_extents
-        )
+        return SealReply(epoch, self._storage.disk_id, state.list_uncommitted(), state.list_dirty())
 
     def _get_leader(self) -> Leader:
         if self._leader is None:

@@ -30,6 +30,8 @@ class Injector:
         options = parse_options(scenario)
         self._probabilities = {bug: p for bug, p in options.bugs.items() if p}
         self.bug_window = options.bug_window
+        # Far shorter than the heal window, so that only a read can observe buffered data.
+        self.write_back_seconds = min(options.bug_window, context.spec.contract.heal_window / 8)
         self.random = random.Random(f"{scenario.seed}/{context.name}")
         self.has_bugs = bool(self._probabilities)
 
@@ -39,36 +41,38 @@ class Injector:
     def should_inject(self, bug: BugName, address: int) -> bool:
         """Draw for one eligible block."""
         is_probe_file = address >> FILE_SHIFT == self._layout.file_count
-        if not self.is_active(bug) or is_probe_file:
-            return False
-        return self.random.random() < self._probabilities[bug]
+        return not is_probe_file and self.draw_injection(bug)
+
+    def draw_injection(self, bug: BugName) -> bool:
+        return self.is_active(bug) and self.random.random() < self._probabilities[bug]
 
     def log_injection(
         self, bug: BugName, blocks: Iterable[Write], server_index: int | None = None
     ) -> str:
         """Log the wrong content of each block, and return the ID of the injection."""
-        injection_id = secrets.token_hex(8)
-        server = get_server_name(self._server_index if server_index is None else server_index)
         entries = []
         for address, content in blocks:
             file_index, block = split_address(address)
-            entries.append(
-                {
-                    "bug": bug,
-                    "file": self._layout.get_path(file_index),
-                    "block": block,
-                    "server": server,
-                    "injection": injection_id,
-                    "time": time.time(),
-                    "sha256": hashlib.sha256(content).hexdigest(),
-                }
-            )
-        self._append_entries(entries)
-        return injection_id
+            path, digest = self._layout.get_path(file_index), hashlib.sha256(content).hexdigest()
+            entries.append({"file": path, "block": block, "sha256": digest})
+        return self._log_entries(bug, entries, server_index)
+
+    def log_file_injection(self, bug: BugName, path: str, offset: int = 0) -> str:
+        """Log a file that is wrong from about `offset`, and return the ID of the injection."""
+        return self._log_entries(bug, [{"file": path, "block": offset // self._layout.block_size}])
 
     def retract_injection(self, injection_id: str) -> None:
         """Record that an injection, which had to be logged in advance, has had no effect."""
         self._append_entries([{"retracted": injection_id}])
+
+    def _log_entries(
+        self, bug: BugName, entries: list[dict[str, object]], server_index: int | None = None
+    ) -> str:
+        injection_id = secrets.token_hex(8)
+        server = get_server_name(self._server_index if server_index is None else server_index)
+        shared = {"bug": bug, "server": server, "injection": injection_id, "time": time.time()}
+        self._append_entries(shared | entry for entry in entries)
+        return injection_id
 
     def _append_entries(self, entries: Iterable[object]) -> None:
         self._path.parent.mkdir(exist_ok=True)

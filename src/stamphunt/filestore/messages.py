@@ -5,6 +5,7 @@ from enum import IntEnum
 
 from msgspec import Struct
 
+from stamphunt.filestore.tree.messages import FileUpdate
 from stamphunt.transport.method import Method
 
 # The limit on one operation, and on the written and the copied bytes of one round.
@@ -21,6 +22,8 @@ class Kind(IntEnum):
     READ = 0
     WRITE = 1
     FENCE = 2  # rejects the session's writes to the group up to and including `sequence`
+    FILE_QUERY = 3  # for these two, the data is a FileRequest, and that of the result a FileReply
+    FILE_CHANGE = 4
 
 
 class Status(IntEnum):
@@ -67,11 +70,24 @@ class Change(Struct, array_like=True, gc=False):
     trim: Trim
     writes: list[Write]
     fences: dict[int, int]  # sequence by session ID
+    file_updates: list[FileUpdate] = []
+
+
+class Content(Struct, array_like=True, gc=False):
+    blocks: list[Write]
+    files: list[FileUpdate]
+
+
+class Listing(Struct, array_like=True):
+    """Parts of a replica."""
+
+    extents: list[Extent]
+    paths: list[str]
 
 
 class Round(Struct, array_like=True, gc=False):
     change: Change
-    copies: list[Write]  # the primary's content before `change`, for a replica that catches up
+    copies: Content | None  # the primary's content before `change`, for a replica that catches up
     is_in_sync: bool  # if not, the replica has reserved no space for the writes
     has_client_load: bool  # see client_load.py
     move_cursor: int | None = None  # only in a move: lower addresses have been copied
@@ -80,8 +96,8 @@ class Round(Struct, array_like=True, gc=False):
 class SealReply(Struct, array_like=True):
     epoch: int  # if it exceeds the requested one, the seal was refused
     disk_id: int = 0
-    uncommitted_extents: dict[int, int] = {}
-    dirty_extents: dict[int, int] | None = None
+    uncommitted: Listing | None = None  # see ReplicaState; None means anywhere
+    dirty: Listing | None = None
 
 
 class Leader(Struct, frozen=True, array_like=True):
@@ -105,9 +121,15 @@ class BlockList(Struct, array_like=True):
     addresses: list[int]
 
 
-class ExtentRequest(Struct, array_like=True, gc=False):
+class ReserveRequest(Struct, array_like=True, gc=False):
     group_index: int
     extents: list[Extent]
+    file_bytes: int  # that the round's file updates need
+
+
+class ReserveReply(Struct, array_like=True, gc=False):
+    refused_indexes: set[int]  # of the extents for which there is no space
+    has_file_space: bool
 
 
 # Session to gateway, and back. Both are notifications.
@@ -134,11 +156,12 @@ PROBE: Method[int, int] = Method("filestore.probe", int, int)
 REPORT_DAMAGE: Method[BlockList, None] = Method("filestore.report_damage", BlockList, None)
 # Binds the replica to this connection. The methods below fail on any other connection.
 SEAL: Method[SealRequest, SealReply] = Method("filestore.seal", SealRequest, SealReply)
-# Returns the indexes of the extents for which there is no space.
-RESERVE: Method[ExtentRequest, list[int]] = Method("filestore.reserve", ExtentRequest, list[int])
-# Returns blocks for the primary to adopt, which only the bug reverse_heal produces.
-REPLICATE: Method[Round, list[Write]] = Method("filestore.replicate", Round, list[Write])
+RESERVE: Method[ReserveRequest, ReserveReply] = Method(
+    "filestore.reserve", ReserveRequest, ReserveReply
+)
+# Returns content for the primary to adopt, which only reverse_heal and resurrected_file produce.
+REPLICATE: Method[Round, Content | None] = Method("filestore.replicate", Round, Content | None)
 # Returns those of the blocks that are intact.
 FETCH: Method[BlockList, list[Write]] = Method("filestore.fetch", BlockList, list[Write])
-LIST_EXTENTS: Method[int, list[Extent]] = Method("filestore.list_extents", int, list[Extent])
+LIST_CONTENT: Method[int, Listing] = Method("filestore.list_content", int, Listing)
 WAIT_UNTIL_CONNECTED: Method[None, None] = Method("filestore.wait_until_connected", None, None)

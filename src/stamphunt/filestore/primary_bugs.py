@@ -1,12 +1,15 @@
 """The bugs in a primary's request path. Without them, each hook returns its input."""
 
+import math
 import time
 from dataclasses import dataclass
 
-from stamphunt.filestore.data_files import DataFiles, split_blocks
+from stamphunt.filestore.data_files import split_blocks
 from stamphunt.filestore.injector import Injector
-from stamphunt.filestore.messages import StoreOperation, Write
+from stamphunt.filestore.messages import Content, StoreOperation, Write
 from stamphunt.filestore.request_queue import QueuedOperation
+from stamphunt.filestore.storage import Storage
+from stamphunt.filestore.tree.bugs import PrimaryFileBugs
 from stamphunt.filestore.window_bugs import WindowBugs
 
 _ADOPTION_SECONDS = 0.02
@@ -23,17 +26,21 @@ class _StuckBlock:
 
 
 class PrimaryBugs:
-    def __init__(self, injector: Injector, files: DataFiles, heal_window: float) -> None:
+    def __init__(self, injector: Injector, storage: Storage) -> None:
         self._injector = injector
-        self._files = files
-        self._window_bugs = WindowBugs(injector, files, heal_window)
+        self._files = storage.files
+        self._window_bugs = WindowBugs(injector, storage.files)
         self._stuck: dict[int, _StuckBlock] = {}  # late_write
         self._refused: dict[int, list[Write]] = {}  # refused_write_applied, by server index
         self._adopted: list[Write] = []  # reverse_heal
+        self.file_bugs = PrimaryFileBugs(injector, storage.tree)
 
-    def get_round_interval(self) -> float:
-        """Return the longest time between two rounds that the bugs allow."""
-        return _ADOPTION_SECONDS if self._adopted else self._window_bugs.get_round_interval()
+    def get_due_time(self, last_round_time: float) -> float:
+        """Return the monotonic time at which a bug needs the next round."""
+        if not self._injector.has_bugs:
+            return math.inf
+        interval = _ADOPTION_SECONDS if self._adopted else self._window_bugs.get_round_interval()
+        return min(last_round_time + interval, self.file_bugs.get_flush_time())
 
     def alter_read(self, read: QueuedOperation, data: bytes) -> bytes:
         return self._window_bugs.alter_read(read, data)
@@ -59,12 +66,14 @@ class PrimaryBugs:
         if not self._injector.has_bugs:
             return
         self._window_bugs.finish_round(committed_at)
+        self.file_bugs.finish_round(is_committed=True)
         for stuck in self._stuck.values() if fences else ():
             if stuck.fence_time is None and fences.get(stuck.session_id, -1) >= stuck.sequence:
                 stuck.fence_time = committed_at
 
     def abort_round(self) -> None:
         self._window_bugs.abort_round()
+        self.file_bugs.finish_round(is_committed=False)
 
     def observe_refusal(self, operation: StoreOperation, server_indexes: list[int]) -> None:
         """Inject refused_write_applied: the replicas that had space do not roll the block back."""
@@ -79,9 +88,10 @@ class PrimaryBugs:
     def add_refused_writes(self, server_index: int, writes: list[Write]) -> list[Write]:
         return self._refused.pop(server_index, []) + writes if self._refused else writes
 
-    def adopt_blocks(self, stale_blocks: list[Write]) -> None:
-        """Complete reverse_heal: the next round writes a follower's stale blocks everywhere."""
-        self._adopted += stale_blocks
+    def adopt_content(self, stale_content: Content) -> None:
+        """Complete reverse_heal and resurrected_file: the next round replicates the content."""
+        self._adopted += stale_content.blocks
+        self.file_bugs.adopt_files(stale_content.files)
 
     def _stall_write(self, operation: StoreOperation) -> bool:
         """Start late_write: the write fails, but a block stays in a queue that fences overlook."""

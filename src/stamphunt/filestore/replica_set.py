@@ -8,7 +8,7 @@ from msgspec import structs
 
 from stamphunt.filestore.follower import Follower
 from stamphunt.filestore.membership import Membership
-from stamphunt.filestore.messages import LIST_EXTENTS, SEAL, Leader, SealRequest
+from stamphunt.filestore.messages import LIST_CONTENT, SEAL, Leader, SealRequest
 from stamphunt.filestore.placement_plan import advance_move
 from stamphunt.filestore.server_context import ServerContext
 from stamphunt.filestore.topology import MIN_IN_SYNC_COUNT, REPLICA_COUNT, get_server_name
@@ -142,14 +142,12 @@ class FollowerSet:
         state, seal = self._server.storage.replicas[self._group_index], follower.seal
         follower.attach()
         self._expected_peers.discard(follower.index)
-        if self.is_member(follower):
-            follower.schedule_copies(
-                [*state.uncommitted_extents.items(), *seal.uncommitted_extents.items()]
-            )
-        elif follower.move_rate or state.dirty_extents is None or seal.dirty_extents is None:
-            follower.has_changed.set()
+        if self.is_member(follower) and seal.uncommitted:
+            follower.schedule_copies(state.list_uncommitted(), seal.uncommitted)
+        elif not follower.move_rate and seal.dirty and (dirty := state.list_dirty()):
+            follower.schedule_copies(dirty, seal.dirty)
         else:
-            follower.schedule_copies([*state.dirty_extents.items(), *seal.dirty_extents.items()])
+            follower.has_changed.set()
 
     async def _serve_follower(self, index: int) -> None:
         """Return or raise RpcError when the follower is lost."""
@@ -169,9 +167,9 @@ class FollowerSet:
             if not connection.is_closed:
                 # It is attached, and may differ anywhere. It receives all later writes.
                 follower.has_changed.clear()
-                extents = await connection.call(LIST_EXTENTS, self._group_index, None)
-                extents += await self._server.storage.list_extents(self._group_index)
-                follower.schedule_copies(extents)
+                listing = await connection.call(LIST_CONTENT, self._group_index, None)
+                own_listing = await self._server.storage.list_content(self._group_index)
+                follower.schedule_copies(own_listing, listing)
                 self._on_change()
                 await follower.has_changed.wait()
         finally:

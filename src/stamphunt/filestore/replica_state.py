@@ -4,33 +4,48 @@ from collections.abc import Iterable
 
 from msgspec import Struct
 
-from stamphunt.filestore.messages import Change, Extent, Trim
+from stamphunt.filestore.messages import Change, Extent, Listing, Trim
+
+_PATH_WEIGHT = 6  # in a snapshot, a path takes the space of about this many extents
 
 
 class ReplicaState(Struct, array_like=True):
     """Extents are block counts by first address.
 
-    Invariants: two in-sync replicas differ only within their `uncommitted_extents`, and any two
-    replicas differ only within their `dirty_extents`.
+    Invariants: two in-sync replicas differ only within their uncommitted extents and paths, and
+    any two replicas differ only within their dirty ones.
     """
 
     uncommitted_extents: dict[int, int] = {}
     dirty_extents: dict[int, int] | None = None  # None means anywhere: a new disk, or an overflow
     fences: dict[int, int] = {}  # by session ID: writes up to this sequence are rejected
+    uncommitted_paths: set[str] = set()
+    dirty_paths: set[str] = set()
 
     def apply_change(self, change: Change, block_size: int, max_dirty_count: int) -> None:
         if change.trim:
-            self.uncommitted_extents = {}
+            self.uncommitted_extents, self.uncommitted_paths = {}, set()
             if change.trim is Trim.ALL:
-                self.dirty_extents = {}
-        if change.writes:
+                self.dirty_extents, self.dirty_paths = {}, set()
+        if change.writes or change.file_updates:
             extents = [(address, len(data) // block_size) for address, data in change.writes]
+            paths = [update.path for update in change.file_updates]
             _add_extents(self.uncommitted_extents, extents)
+            self.uncommitted_paths.update(paths)
             if self.dirty_extents is not None:
                 _add_extents(self.dirty_extents, extents)
-                if len(self.dirty_extents) > max_dirty_count:
-                    self.dirty_extents = None
+                self.dirty_paths.update(paths)
+                if len(self.dirty_extents) + _PATH_WEIGHT * len(self.dirty_paths) > max_dirty_count:
+                    self.dirty_extents, self.dirty_paths = None, set()
         merge_fences(self.fences, change.fences.items())
+
+    def list_uncommitted(self) -> Listing:
+        return Listing(list(self.uncommitted_extents.items()), list(self.uncommitted_paths))
+
+    def list_dirty(self) -> Listing | None:
+        if self.dirty_extents is None:
+            return None
+        return Listing(list(self.dirty_extents.items()), list(self.dirty_paths))
 
 
 def merge_fences(fences: dict[int, int], additions: Iterable[tuple[int, int]]) -> None:

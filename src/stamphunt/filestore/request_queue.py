@@ -58,7 +58,7 @@ class RequestQueue:
             request = self._waiting[0]
             for operation in request.operations:
                 written_bytes += len(operation.data)
-                if operation.kind is Kind.READ:
+                if operation.kind is not Kind.WRITE:
                     read_bytes += operation.block_count * self._block_size
             is_full = written_bytes > MAX_PAYLOAD_BYTES or read_bytes > MAX_READ_BYTES
             if is_full and self._taken:

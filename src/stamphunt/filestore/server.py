@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable
+from functools import partial
 
 from stamphunt.filestore import messages
 from stamphunt.filestore.client_load import ClientLoad
@@ -16,6 +17,7 @@ from stamphunt.filestore.request_queue import create_retry_results
 from stamphunt.filestore.server_context import ServerContext
 from stamphunt.filestore.storage import Storage
 from stamphunt.filestore.topology import GroupTopology
+from stamphunt.filestore.tree.bugs import alter_replayed_update
 from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.method import RemoteError
 
@@ -44,7 +46,7 @@ class StoreServer:
         server = self._server
         self._register_handlers()
         self._register_metrics()
-        await server.storage.open()
+        await server.storage.open(partial(alter_replayed_update, server.injector))
         async with asyncio.TaskGroup() as self._tasks:
             self._tasks.create_task(server.storage.run())
             self._tasks.create_task(server.plans.watch_plan())
@@ -82,7 +84,7 @@ class StoreServer:
         register(messages.SEAL, lambda r, peer: open_group(r.group_index).seal(r.leader, peer))
         register(
             messages.RESERVE,
-            lambda r, peer: get_group(r.group_index).get_replica(peer).reserve_space(r.extents),
+            lambda r, peer: get_group(r.group_index).get_replica(peer).reserve_space(r),
         )
         register(
             messages.REPLICATE,
@@ -97,8 +99,8 @@ class StoreServer:
             lambda r, _: get_group(r.group_index).request_repair(r.addresses),
         )
         register(
-            messages.LIST_EXTENTS,
-            lambda index, peer: get_group(index).get_replica(peer).list_extents(),
+            messages.LIST_CONTENT,
+            lambda index, peer: get_group(index).get_replica(peer).list_content(),
         )
 
     def _register_metrics(self) -> None:

@@ -8,18 +8,22 @@ import asyncio
 import logging
 import secrets
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from functools import partial
+from pathlib import Path
+from typing import NamedTuple
 
 from msgspec import Struct, msgpack
 
 from stamphunt.filestore.data_files import DataFiles, split_blocks
 from stamphunt.filestore.failure_detector import wait_for_event
-from stamphunt.filestore.messages import Change, Extent, Trim
+from stamphunt.filestore.messages import Change, Listing, ReserveReply, ReserveRequest, Trim
 from stamphunt.filestore.options import estimate_block_write_rate, parse_options
 from stamphunt.filestore.replica_state import ReplicaState
 from stamphunt.filestore.sparse_files import NO_SPACE_ERRORS
 from stamphunt.filestore.topology import REPLICA_COUNT, GroupTopology
+from stamphunt.filestore.tree.file_tree import FileTree
+from stamphunt.filestore.tree.messages import EntryType, FileUpdate
 from stamphunt.filestore.wal import RECORD_OVERHEAD_BYTES, StoreLog
 from stamphunt.model.scenario import MIB, Scenario
 from stamphunt.runtime.context import NodeContext
@@ -36,11 +40,19 @@ _MAX_SEGMENT_BYTES = 128 * MIB
 _ENCODER = msgpack.Encoder()
 _decode_change = msgpack.Decoder(Change).decode
 
+_UpdateHook = Callable[[FileUpdate], FileUpdate]  # where a bug can change a replayed update
+
 
 class _Snapshot(Struct, array_like=True):
     disk_id: int
     replicas: dict[int, ReplicaState]  # by group index
     has_checksums: bool = False
+
+
+class _QueuedRecord(NamedTuple):
+    change: Change | None
+    payload: bytes
+    is_applied: asyncio.Future[None]
 
 
 def _compute_segment_bytes(scenario: Scenario, server_count: int) -> int:
@@ -64,7 +76,7 @@ class Storage:
         dirty_capacity = snapshot_bytes // _ENCODED_EXTENT_BYTES // REPLICA_COUNT
         max_dirty_extents = parse_options(scenario).max_dirty_extents
         self._max_dirty_count = min(max_dirty_extents or dirty_capacity, dirty_capacity)
-        self._queue: deque[tuple[Change | None, bytes, asyncio.Future[None]]] = deque()
+        self._queue: deque[_QueuedRecord] = deque()
         self._has_queued = asyncio.Event()
         self._has_unsynced = asyncio.Event()
         self._has_new_segment = asyncio.Event()
@@ -74,6 +86,7 @@ class Storage:
         self._sync_error: OSError | None = None
         self._has_checksums = context.spec.contract.repairs_corruption
         self.files = DataFiles(context.disk, topology, self._has_checksums)
+        self.tree = FileTree(context.disk, topology)
         self.disk_id = secrets.randbits(63)
         self.replicas = {
             group_index: ReplicaState()
@@ -82,9 +95,9 @@ class Storage:
         }
         self.commit_count = 0
 
-    async def open(self) -> None:
+    async def open(self, alter_update: _UpdateHook) -> None:
         """Recover, or format an empty disk. Waits while the disk is too full for that."""
-        await _retry_while_full(self._recover)
+        await _retry_while_full(partial(self._recover, alter_update))
 
     async def add_replica(self, group_index: int) -> None:
         """Create an empty replica, unless there is one. Waits while the disk is full."""
@@ -98,7 +111,11 @@ class Storage:
     async def remove_replica(self, group_index: int) -> None:
         """Free the space of a replica that has moved. After a crash it may have to be repeated."""
         await self.wait_for_commits()
-        for extent in await self.list_extents(group_index):
+        listing = await self.list_content(group_index)
+        for path in reversed(listing.paths):
+            self.tree.apply_updates([FileUpdate(path, EntryType.ABSENT)])
+            await asyncio.sleep(0)
+        for extent in listing.extents:
             self.files.free_blocks(*extent)
             await asyncio.sleep(0)
         await self._sync_data_files()
@@ -114,10 +131,10 @@ class Storage:
 
         A replica has one change in progress at most. Cancelling the future does not cancel it.
         """
-        if change.writes or change.fences:
+        if change.writes or change.fences or change.file_updates:
             return self._enqueue_record(change, _ENCODER.encode(change))
         # A trim need not be durable: without it, a heal only compares more blocks.
-        self._apply_change(change)
+        self._update_state(change)
         return None
 
     async def wait_for_commits(self) -> None:
@@ -125,11 +142,17 @@ class Storage:
         if self._queue:
             await self._enqueue_record(None, b"")
 
-    async def list_extents(self, group_index: int) -> list[Extent]:
-        await asyncio.shield(self._sync_data_files())
-        return await asyncio.to_thread(self.files.list_extents, group_index)
+    def reserve_space(self, request: ReserveRequest) -> ReserveReply:
+        has_file_space = not request.file_bytes or self.tree.has_free_bytes(request.file_bytes)
+        return ReserveReply(self.files.find_unreservable(request.extents), has_file_space)
 
-    def _recover(self) -> None:
+    async def list_content(self, group_index: int) -> Listing:
+        """Return at least all that the replica holds from this call until its return."""
+        await asyncio.shield(self._sync_data_files())
+        extents = await asyncio.to_thread(self.files.list_extents, group_index)
+        return Listing(extents, await asyncio.to_thread(self.tree.list_paths, group_index))
+
+    def _recover(self, alter_update: _UpdateHook) -> None:
         recovery = self._wal.recover()
         if recovery is None:
             self.files.create_files(list(self.replicas))
@@ -141,11 +164,14 @@ class Storage:
                 self._update_state(change)
             if not snapshot.has_checksums:
                 self.files.rebuild_checksums(list(self.replicas))
+            changes = list(map(_decode_change, recovery.unsynced_payloads))
             # Only the last content of a block is written, so no block passes through older ones.
-            writes = (w for data in recovery.unsynced_payloads for w in _decode_change(data).writes)
+            writes = (write for change in changes for write in change.writes)
             for address, data in dict(split_blocks(writes, self.files.block_size)).items():
                 self.files.write_blocks(address, data)
-            _sync_files(self.files.take_unsynced_files())
+            for change in changes:
+                self.tree.apply_updates(map(alter_update, change.file_updates))
+            self._sync_files(self.files.take_unsynced_files(), self.tree.take_unsynced_paths())
         self._wal.start_segment(self._encode_snapshot(), self._wal.last_number)
         self._applied_number = self._synced_number = self._wal.last_number
 
@@ -154,7 +180,7 @@ class Storage:
 
     def _enqueue_record(self, change: Change | None, payload: bytes) -> asyncio.Future[None]:
         future: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        self._queue.append((change, payload, future))
+        self._queue.append(_QueuedRecord(change, payload, future))
         self._has_queued.set()
         return future
 
@@ -165,16 +191,17 @@ class Storage:
             payloads = self._select_payloads()
             if not payloads:
                 await self._start_segment()
-                payloads = self._select_payloads() or [self._queue[0][1]]
+                payloads = self._select_payloads() or [self._queue[0].payload]
             await loop.run_in_executor(None, self._wal.append, payloads, self._synced_number)
             self.commit_count += 1
             for _ in payloads:
-                change, _, future = self._queue.popleft()
-                if change is not None:
-                    self._apply_change(change)
+                record = self._queue[0]
+                if record.change is not None:
+                    await self._apply_change(record.change)
                     self._has_unsynced.set()
-                if not future.done():
-                    future.set_result(None)
+                self._queue.popleft()
+                if not record.is_applied.done():
+                    record.is_applied.set_result(None)
             self._applied_number = self._wal.last_number
             if not self._queue:
                 self._has_queued.clear()
@@ -196,9 +223,13 @@ class Storage:
         await asyncio.to_thread(self._wal.start_segment, snapshot, self._synced_number)
         self._has_new_segment.set()
 
-    def _apply_change(self, change: Change) -> None:
+    async def _apply_change(self, change: Change) -> None:
         for address, data in change.writes:
             self.files.write_blocks(address, data)
+        try:
+            self.tree.apply_updates(change.file_updates)
+        except OSError:  # the disk has filled since the space was checked, beyond the reserve
+            await _retry_while_full(partial(self.tree.apply_updates, change.file_updates))
         self._update_state(change)
 
     def _update_state(self, change: Change) -> None:
@@ -230,13 +261,19 @@ class Storage:
             if required_number is not None and self._synced_number >= required_number:
                 return
             applied_number = self._applied_number
+            files, tree_paths = self.files.take_unsynced_files(), self.tree.take_unsynced_paths()
             try:
-                await asyncio.to_thread(_sync_files, self.files.take_unsynced_files())
+                await asyncio.to_thread(self._sync_files, files, tree_paths)
             except OSError as error:
                 # The kernel reports a failed writeback once, so a later sync would prove nothing.
                 self._sync_error = error
                 raise
             self._synced_number = applied_number
+
+    def _sync_files(self, files: set[File], tree_paths: set[Path]) -> None:
+        for file in files:
+            file.sync()
+        self.tree.sync_paths(tree_paths)
 
 
 async def _retry_while_full(function: Callable[[], None]) -> None:
@@ -248,8 +285,3 @@ async def _retry_while_full(function: Callable[[], None]) -> None:
                 raise
             logger.warning("waiting for disk space: %s", error)
         await asyncio.sleep(_SPACE_RETRY_SECONDS)
-
-
-def _sync_files(files: Iterable[File]) -> None:
-    for file in files:
-        file.sync()

@@ -4,6 +4,8 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 
+from xxhash import xxh3_64_intdigest
+
 from stamphunt.filestore.messages import MAX_PAYLOAD_BYTES, Extent
 from stamphunt.filestore.options import parse_options
 from stamphunt.model.layout import BLOCK_MASK
@@ -68,6 +70,13 @@ class GroupTopology:
 
     def get_group_index(self, address: int) -> int:
         return compute_unit(address, self.chunk_blocks, self.chunks_per_file) % self.group_count
+
+    def get_path_group(self, path: str) -> int:
+        """Return the group of a directory in the run's directory, or of anything below one."""
+        directory, *names = path.split("/")
+        if directory != self.layout.directory or not names or {"", ".", ".."} & set(names):
+            raise ValueError(f"path={path!r} is not a plain path below {self.layout.directory}")
+        return xxh3_64_intdigest(names[0].encode()) % self.group_count
 
     def list_file_indexes(self, group_index: int) -> list[int]:
         """Return the files that have a chunk in the group, the probe file included."""

@@ -29,12 +29,11 @@ class _RecentWrite:
 
 
 class WindowBugs:
-    def __init__(self, injector: Injector, files: DataFiles, heal_window: float) -> None:
+    def __init__(self, injector: Injector, files: DataFiles) -> None:
         self._injector = injector
         self._files = files
         self._window = injector.bug_window
-        # Far shorter than the heal window, so that only a read can observe a buffered block.
-        self._flush_delay = min(self._window, heal_window / 8)
+        self._flush_delay = injector.write_back_seconds
         self._recent_writes: dict[int, _RecentWrite] = {}  # by address, oldest first
         self._uncommitted_writes: dict[int, _RecentWrite] = {}
         self._buffered_blocks: dict[int, bytes] = {}  # of early_ack, by address

@@ -146,10 +146,13 @@ class Disk:
                 return
             time.sleep(min(remaining, _DELAY_POLL_SECONDS))
 
-    def open_file(self, path: Path, create: bool = False) -> File:
-        """Open `path` for reading and writing. Call `sync_directory` to make a creation durable."""
+    def open_file(self, path: Path, create: bool = False, ignore_quota: bool = False) -> File:
+        """Open `path` for reading and writing. Call `sync_directory` to make a creation durable.
+
+        `ignore_quota` is for a caller that has reserved the space earlier.
+        """
         if create and not path.exists():
-            if self.is_over_quota():
+            if not ignore_quota and self.is_over_quota():
                 raise _create_quota_error(self)
             with self._record_change("create", path):
                 descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o644)
@@ -188,8 +191,14 @@ class Disk:
     def sync_directory(self, path: Path) -> None:
         """Make the creations, renames and removals in the directory `path` durable."""
         self.wait_for_sync_delay()
-        with self._name_log.commit_changes(path) if self.volatile else nullcontext():
+        if not self.volatile:
             sync_directory(path)
+            return
+        last_number = self._name_log.get_last_number(path)
+        sync_directory(path)
+        for inode in self._name_log.commit_changes(last_number):
+            self.acquire_undo_log(inode)
+            self.release_undo_log(inode)  # this deletes it, if the inode has no name left
 
     def acquire_undo_log(self, inode: int) -> DataUndoLog:
         with self._lock:

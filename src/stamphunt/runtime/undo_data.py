@@ -75,7 +75,12 @@ class DataUndoLog:
                 os.unlink(path)
 
     def close(self) -> None:
-        if self._is_linked and not self._paths:
+        """Delete the directory if the inode is synced, or has no other link."""
+        try:
+            is_deleted = (self._directory / _LINK_NAME).stat().st_nlink == 1
+        except FileNotFoundError:
+            is_deleted = self._is_linked
+        if is_deleted or (self._is_linked and not self._paths):
             shutil.rmtree(self._directory, ignore_errors=True)
 
     def _link_inode(self, descriptor: int) -> None:

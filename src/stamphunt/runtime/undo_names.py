@@ -47,7 +47,6 @@ class NameUndoLog:
         with self._lock:
             self._load_changes()
             number = self._last_number + 1
-            self._add_change(number, change)
             try:
                 self._get_link_path(number).unlink(missing_ok=True)
                 if path.is_file():
@@ -55,23 +54,27 @@ class NameUndoLog:
                 (self._directory / str(number)).write_bytes(json.encode(change))
                 yield
             except OSError:
-                self._forget_change(number)
+                self._remove_record(number)
                 raise
+            self._add_change(number, change)
 
-    @contextmanager
-    def commit_changes(self, directory: Path) -> Iterator[None]:
-        """Once the body has synced `directory`, commit the changes that it had before."""
+    def get_last_number(self, directory: Path) -> int:
+        """Return the number up to which a sync of `directory` that starts now commits changes."""
         with self._lock:
             self._load_changes()
-            last_number = self._last_numbers.get(directory, 0)
-        yield
-        with self._lock:
-            while (number := next(iter(self._load_changes()), None)) and number <= last_number:
+            return self._last_numbers.get(directory, 0)
+
+    def commit_changes(self, last_number: int) -> list[int]:
+        """Commit the changes up to `last_number`, and return the inodes that they unlinked."""
+        inodes: list[int] = []
+        while True:
+            with self._lock:
+                number = next(iter(self._load_changes()), None)
+                if number is None or number > last_number:
+                    return inodes
+                with suppress(FileNotFoundError):
+                    inodes.append(self._get_link_path(number).stat().st_ino)
                 self._forget_change(number)
-            if self._last_numbers.get(directory) == last_number:
-                del self._last_numbers[directory]
-            if not self._changes:
-                self._last_numbers.clear()
 
     def undo_changes(self, random: Random) -> None:
         """Revert all uncommitted changes, or a random suffix of them."""
@@ -110,11 +113,18 @@ class NameUndoLog:
     def _add_change(self, number: int, change: _NameChange) -> None:
         self._load_changes()[number] = change
         self._last_number = number
-        for path in filter(None, (change.path, change.old_path)):
-            self._last_numbers[(self._root / path).parent] = number
+        self._last_numbers |= dict.fromkeys(self._list_directories(change), number)
+
+    def _list_directories(self, change: _NameChange) -> set[Path]:
+        return {(self._root / path).parent for path in (change.path, change.old_path) if path}
 
     def _forget_change(self, number: int) -> None:
-        del self._load_changes()[number]
+        for directory in self._list_directories(self._load_changes().pop(number)):
+            if self._last_numbers.get(directory) == number:
+                del self._last_numbers[directory]
+        self._remove_record(number)
+
+    def _remove_record(self, number: int) -> None:
         (self._directory / str(number)).unlink(missing_ok=True)
         self._get_link_path(number).unlink(missing_ok=True)
 

@@ -31,6 +31,7 @@ from stamphunt.model.scenario import Contract, Scenario
 from stamphunt.runtime.context import NodeContext
 from stamphunt.targets.directory import DirectoryReplicaReader
 from stamphunt.targets.protocol import ReplicaReader, Service, Target
+from stamphunt.targets.reference_files import ReferenceFileSession
 from stamphunt.targets.reference_session import ReferenceSession
 
 _HEAL_WINDOW_SECONDS = 10.0
@@ -121,6 +122,14 @@ class ReferenceTarget(Target):
         session = self._create_session(client_index, session_id)
         await session.connect()
         return session
+
+    async def open_file_session(self, client_index: int, session_id: int) -> ReferenceFileSession:
+        host_index = client_index % self.context.spec.scenario.workload.host_count
+        return ReferenceFileSession(self.context.network, self._topology, host_index, session_id)
+
+    async def locate_file(self, path: str) -> list[int]:
+        load = partial(self._memberships.load_membership, self._topology.get_path_group(path))
+        return (await retry_until_available(load)).servers
 
     def open_replica(self, server_index: int) -> ReplicaReader:
         return DirectoryReplicaReader(self.context.disk.directory / FILES_DIRECTORY)

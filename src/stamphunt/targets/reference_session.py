@@ -60,7 +60,7 @@ class ReferenceSession:
         self._topology = topology
         self._block_size = topology.layout.block_size
         self.session_id = session_id
-        self._client = GatewayClient(network, f"gateway-{host_index}", self._apply_results)
+        self._client = GatewayClient(network, host_index, self._apply_results)
         self._ids = itertools.count()
         self._pieces: dict[int, _Piece] = {}  # by operation ID
         # By group index: the latest `committed_at`, minus the local time of its arrival.

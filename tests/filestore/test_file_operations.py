@@ -1,0 +1,68 @@
+"""File operations on real servers. test_random_faults.py has them under overlapping faults."""
+
+import asyncio
+import errno
+from random import Random
+
+import pytest
+
+from stamphunt.filestore.bugs import FILE_BUG_PROBABILITIES
+from tests.support.filestore_cluster import StoreCluster
+from tests.support.filestore_files import FileLoad
+from tests.support.nodes import wait_until
+
+
+async def test_writes_are_buffered_until_a_sync_and_refused_as_a_whole(tmp_path):
+    async with StoreCluster(tmp_path, volatile=True) as cluster:
+        writer = await cluster.target.open_file_session(0, 2)
+        reader = await cluster.target.open_file_session(1, 3)
+        directory = f"{cluster.layout.directory}/top"
+        await writer.make_directory(directory)
+        file = await writer.create_file(f"{directory}/a")
+        await file.append(b"abc")
+        await file.write(5 << 30, b"end")
+        assert await reader.get_size(f"{directory}/a") == 0
+        await file.sync()
+        with cluster.fill_disk("server-1"):
+            await file.write(0, b"X")
+            await file.append(b"more")
+            with pytest.raises(OSError, match="No space"):
+                await file.sync()
+            await file.punch_hole(1, 1)
+        await writer.rename(f"{directory}/a", f"{directory}/b")
+        with cluster.stop(*cluster.servers):
+            pass
+        assert await reader.list_directory(directory) == ["b"]
+        file = await reader.open_file(f"{directory}/b")
+        assert await file.read(0, 4) + await file.read(5 << 30, 100) == b"a\0c\0end"
+
+
+async def test_file_operations_cannot_change_the_shared_files(tmp_path):
+    async with StoreCluster(tmp_path) as cluster:
+        session = await cluster.target.open_file_session(0, 2)
+        with pytest.raises(OSError) as error:
+            await session.unlink(cluster.layout.get_path(0))
+        assert error.value.errno == errno.EPERM
+        with pytest.raises(ValueError, match="not a plain path"):
+            await session.unlink(f"{cluster.layout.directory}/top/../f0")
+
+
+@pytest.mark.parametrize("bug", FILE_BUG_PROBABILITIES)
+async def test_bug_affects_only_the_directories_of_logged_files(tmp_path, bug):
+    async with StoreCluster(tmp_path, bugs={bug: FILE_BUG_PROBABILITIES[bug]}) as cluster:
+        load = FileLoad(cluster, Random(1))
+
+        async def wait_for_operations(count):
+            expected_count = load.counts[0] + count
+            await wait_until(lambda: load.counts[0] >= expected_count)
+
+        async with load.run(client_count=40):
+            await wait_for_operations(1200)
+            cluster.kill("server-1")
+            await wait_for_operations(400)
+        cluster.start("server-1")
+        await wait_until(lambda: cluster.target.is_healed([0, 1, 2]))
+        await asyncio.sleep(1)  # write-back buffers expire
+        affected = load.misread_directories | await load.find_wrong_directories()
+        logged = {"/".join(entry["file"].split("/")[:2]) for entry in cluster.read_injections()}
+        assert affected and affected <= logged
