@@ -38,6 +38,7 @@ _POLL_SECONDS = 1.0
 _BATCH_SECONDS = 0.02
 _MAX_SILENCE_SECONDS = 3.0
 _MAX_WATERMARK_WAIT_SECONDS = 2.0  # of one request; less than the timeout of any caller
+_LOOKUP_TIMEOUT_SECONDS = 30.0
 _MAX_RETRY_SECONDS = 5.0
 _MIN_CHECKPOINT_SECONDS = 0.05
 _TAKEOVER_INTERVALS = 3
@@ -125,7 +126,8 @@ class ShardFollower:
                 raise JudgeUnavailableError(repr(failure))
             elif state.ordered.position < min_position or self.committed_position < 0:
                 self.check_journal_contact()
-                if time.monotonic() > deadline and self._caught_up_at > deadline - _POLL_SECONDS:
+                is_current = self._caught_up_at > deadline - _POLL_SECONDS
+                if time.monotonic() > deadline and (is_current or state.ordered.is_on_slow_path):
                     raise WatermarkPendingError(f"shard {self._shard} is before {min_position=}")
                 self._required_position = max(self._required_position, min_position)
                 self._demand.set()
@@ -259,7 +261,8 @@ class ShardFollower:
                     if not is_required and 0 < len(chunk.records) < _CHUNK_RECORDS:
                         self._demand.clear()
                         with contextlib.suppress(TimeoutError):
-                            await asyncio.wait_for(self._demand.wait(), _BATCH_SECONDS)
+                            async with asyncio.timeout(_BATCH_SECONDS):
+                                await self._demand.wait()
                     reading = asyncio.create_task(self._read_chunk(end, _POLL_SECONDS))
         finally:
             reading.cancel()
@@ -273,7 +276,9 @@ class ShardFollower:
             self._read_started_at = None
 
     async def _read_records(self, position: int, max_records: int) -> RecordArray:
-        return (await self._journal.read(self._shard, position, max_records)).records
+        """The timeout ends a slow path that would keep its clients from asking another judge."""
+        async with asyncio.timeout(_LOOKUP_TIMEOUT_SECONDS):
+            return (await self._journal.read(self._shard, position, max_records)).records
 
     async def _publish_checkpoints(self, state: ShardState, known: Publication) -> None:
         """Of several followers of a shard, the one that published last goes on doing so."""

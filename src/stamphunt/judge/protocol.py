@@ -15,7 +15,7 @@ class JudgeUnavailableError(RemoteError):
 
 
 class WatermarkPendingError(RemoteError):
-    """The judge waits for a host's watermark, as every other one would. The client asks again."""
+    """The judge waits for a watermark or its slow path, as any other would. Ask it again."""
 
 
 class OrderingStatus(Struct, kw_only=True):

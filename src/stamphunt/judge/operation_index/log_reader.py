@@ -14,9 +14,11 @@ from stamphunt.judge.ordering.batch_format import LOOKBACK_RECORDS
 from stamphunt.judge.ordering.entries import ENTRY_DTYPE, decode_entries
 from stamphunt.judge.ordering.rows import concatenate_rows
 from stamphunt.model.arrays import BoolArray, Int64Array, RecordArray
-from stamphunt.model.records import PAYLOAD_BYTES_PER_RECORD, RECORD_DTYPE, RecordKind
+from stamphunt.model.records import PAYLOAD_BYTES_PER_RECORD, RECORD_DTYPE
 
-_CONCURRENT_PAGES = 32
+_CONCURRENT_PAGES = 16
+
+EntryFilter = Callable[[RecordArray], RecordArray]
 
 
 async def call_directly(function: Callable[..., Any], *arguments: object) -> Any:
@@ -36,7 +38,7 @@ def select_covering(entries: RecordArray, addresses: Int64Array) -> BoolArray:
 def expand_blocks(rows: RecordArray) -> RecordArray:
     """Return a copy of each row for each block that it covers."""
     counts = rows["count"].astype(np.int64)
-    blocks = np.repeat(rows, counts)
+    blocks = rows.take(np.repeat(np.arange(len(rows)), counts))
     blocks["address"] += np.arange(len(blocks)) - np.repeat(np.cumsum(counts) - counts, counts)
     blocks["count"] = 1
     return blocks
@@ -64,17 +66,13 @@ class LogReader:
     async def find_writer_pages(self, writers: Collection[int], log_position: int) -> set[int]:
         return set(await self.run_lookup(self.index.find_writer_pages, writers, log_position))
 
-    async def read_entries(self, pages: Iterable[int], addresses: Int64Array) -> RecordArray:
-        """Return, in log order, the entries of the requests that cover one of `addresses`.
-
-        `addresses` ascend. The entries that close or fence a writer are included.
-        """
+    async def read_entries(self, pages: Iterable[int], select: EntryFilter) -> RecordArray:
+        """Return the entries that `select` keeps. It gets those of each page, in log order."""
         pages = sorted(page for page in pages if page * PAGE_RECORDS < self.end_position)
         parts = [np.zeros(0, ENTRY_DTYPE)]
         for start in range(0, len(pages), _CONCURRENT_PAGES):
-            parts += await asyncio.gather(
-                *(self._read_page(page, addresses) for page in pages[start:][:_CONCURRENT_PAGES])
-            )
+            reads = map(self._read_page, pages[start : start + _CONCURRENT_PAGES])
+            parts += map(select, await asyncio.gather(*reads))
         return concatenate_rows(parts)
 
     async def read_payload(self, owner_position: int) -> RecordArray:
@@ -87,16 +85,13 @@ class LogReader:
                     return records
         return np.zeros(0, RECORD_DTYPE)
 
-    async def _read_page(self, page: int, addresses: Int64Array) -> RecordArray:
+    async def _read_page(self, page: int) -> RecordArray:
         start = page * PAGE_RECORDS
         end = min(start + PAGE_RECORDS, self.end_position)
         ranges = await self._read_ranges(max(start - LOOKBACK_RECORDS, 0), end)
         parts = [decode_entries(records, position) for position, records in ranges]
         entries = concatenate_rows([np.zeros(0, ENTRY_DTYPE), *parts])
-        operations, kinds = entries["operation"], entries["kind"]
-        is_selected = np.isin(operations, operations[select_covering(entries, addresses)])
-        is_selected |= (kinds == RecordKind.WRITER_CLOSED) | (kinds == RecordKind.WRITER_FENCED)
-        return entries.take(np.flatnonzero(is_selected & (entries["log_position"] >= start)))
+        return entries[entries["log_position"].searchsorted(start) :]
 
     async def _read_ranges(self, position: int, end: int) -> list[tuple[int, RecordArray]]:
         """Return the log position and the records of each range that is not lost."""

@@ -1,14 +1,16 @@
 """A block's writes and reads, put together from the few pages of the log that concern it."""
 
 from collections.abc import Iterable, Sequence
+from functools import partial
 
 import numpy as np
 
 from stamphunt.judge.operation_index.assembly import assemble_operations, decode_stamp, list_entries
 from stamphunt.judge.operation_index.keys import PAGE_RECORDS
 from stamphunt.judge.operation_index.log_reader import LogReader, select_covering
+from stamphunt.judge.ordering.rows import select_rows
 from stamphunt.judge.results import UNFENCED_UNKNOWN, WRITE_OPEN, BlockStates
-from stamphunt.model.arrays import RecordArray
+from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.model.content import PREFILL_STAMP
 from stamphunt.model.explanation import BlockExplanation
 from stamphunt.model.findings import Operation
@@ -66,7 +68,9 @@ class OperationFinder:
             address, log_position, page_count, _EVIDENCE_PAGES_AFTER
         )
         stamp_pages = await reader.find_stamp_pages(stamp_set)
-        entries = await reader.read_entries(stamp_pages.union(block_pages), addresses)
+        entries = await reader.read_entries(
+            stamp_pages.union(block_pages), partial(_select_requests, addresses)
+        )
 
         # The window has every record of the block between its ends, so its outcomes are right.
         window = _select_window(entries[select_covering(entries, addresses)], block_pages)
@@ -87,9 +91,22 @@ class OperationFinder:
                 {operations[key].writer for key in unsettled},
                 min(entry.log_position for entry in selected if entry.operation in unsettled),
             )
-            controls = list_entries(await reader.read_entries(writer_pages, addresses[:0]))
+            controls = list_entries(await reader.read_entries(writer_pages, _select_writer_ends))
             operations = assemble_operations(sorted([*selected, *controls]), address)
         return sorted((operations[key] for key in kept), key=lambda item: item.begin)
+
+
+def _select_requests(addresses: Int64Array, entries: RecordArray) -> RecordArray:
+    """Return all entries of the requests that cover one of `addresses`."""
+    operations = entries["operation"]
+    return select_rows(
+        entries, np.isin(operations, operations[select_covering(entries, addresses)])
+    )
+
+
+def _select_writer_ends(entries: RecordArray) -> RecordArray:
+    kinds = RecordKind.WRITER_CLOSED, RecordKind.WRITER_FENCED
+    return select_rows(entries, np.isin(entries["kind"], kinds))
 
 
 def _select_window(entries: RecordArray, pages: Iterable[int]) -> RecordArray:

@@ -3,7 +3,7 @@
 import numpy as np
 
 from stamphunt.judge.jit import hash_word, kernel, subroutine
-from stamphunt.judge.ordering.rows import prefetch_row
+from stamphunt.judge.ordering.rows import prefetch_row, select_rows
 from stamphunt.model.arrays import RecordArray
 
 _MIN_ROWS = 512
@@ -72,4 +72,4 @@ def resize_table(table: RecordArray, row_count: int) -> RecordArray:
 
 
 def get_rows(table: RecordArray) -> RecordArray:
-    return table.take(np.flatnonzero(table["key"]))
+    return select_rows(table, table["key"] != 0)

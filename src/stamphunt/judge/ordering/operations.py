@@ -53,7 +53,7 @@ def _add_late(state: StageArrays, entry: np.void, start_position: int) -> None:
     late = state.late[totals["late_count"]]
     totals["late_count"] += 1
     encoder_kernels.copy_record(entry, late)
-    late["due_at"] = max(entry["end"], totals["watermark"])
+    late["end"], late["due_at"] = entry["end"], max(entry["end"], totals["watermark"])
     late["start_position"], late["log_position"] = start_position, entry["log_position"]
 
 

@@ -32,6 +32,7 @@ class OrderedJudge:
         self.judge = judge
         self.stage = stage
         self.position = stage.position  # every event with a smaller time has been judged
+        self.is_on_slow_path = False
         self._create_reader = create_reader
         self._slice_seconds = slice_seconds
         self._max_slice_blocks = int(slice_seconds * _MAX_SLICE_BLOCKS_PER_SECOND)
@@ -106,7 +107,9 @@ class OrderedJudge:
         if not len(late):
             return []
         reader = self._create_reader(max(log_position, int(late["log_position"].max())) + 1)
+        self.is_on_slow_path = True
         result = await slow_path.judge_late_outcomes(judge, reader, late, generation)
+        self.is_on_slow_path = False
         if reader.has_missed_records:
             judge.skip_gap(judge.position)
         for address, stamp in result.overwritten:

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from stamphunt.judge.jit import get_words_at, prefetch_word, subroutine
-from stamphunt.model.arrays import RecordArray
+from stamphunt.model.arrays import BoolArray, RecordArray
 
 
 @subroutine
@@ -19,6 +19,10 @@ def prefetch_row(rows: RecordArray, index: int) -> None:
 def concatenate_rows(parts: Sequence[RecordArray]) -> RecordArray:
     """`parts` are contiguous, and have one dtype."""
     return np.concatenate([part.view(np.int64) for part in parts]).view(parts[0].dtype)
+
+
+def select_rows(rows: RecordArray, mask: BoolArray) -> RecordArray:
+    return rows.take(np.flatnonzero(mask))
 
 
 def decode_rows(data: bytes, dtype: "np.dtype[np.void]") -> RecordArray:

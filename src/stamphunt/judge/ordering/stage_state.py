@@ -76,6 +76,7 @@ EVENT_DTYPE = np.dtype(
 LATE_DTYPE = np.dtype(
     [
         *RECORD_DTYPE.descr,
+        ("end", "<i8"),
         ("due_at", "<i8"),  # it is judged at the first generation after this time
         ("start_position", "<i8"),  # a log position from before its call
         ("log_position", "<i8"),

@@ -1,0 +1,150 @@
+"""Selects the entries of the log that the slow path replays.
+
+Leaving operations out only removes constraints, so a replay invents no violation, provided that a
+read is included only together with the write that it returned.
+"""
+
+import asyncio
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from stamphunt.judge.operation_index.keys import PAGE_RECORDS
+from stamphunt.judge.operation_index.log_reader import LogReader, expand_blocks, select_covering
+from stamphunt.judge.ordering.rows import concatenate_rows, select_rows
+from stamphunt.model.arrays import BoolArray, Int64Array, RecordArray
+from stamphunt.model.content import PREFILL_STAMP, SECTOR_SIZE, ZEROS
+from stamphunt.model.records import FLAG_HAS_PAYLOAD, RecordKind
+
+RESULT_KINDS = RecordKind.READ_RESULT, RecordKind.READ_LATE
+_PAGES_BEFORE_WINDOW = 16
+_MAX_WINDOW_PAGES = 2048  # a host stops its load within seconds, so its late calls are among them
+_BLOCK_PAGES_BEFORE_WINDOW = 4
+_WRITES_AFTER_LATE_CALLS = 2  # per block; they overwrite every version that was in doubt
+_STAMP_WORD = 3  # of a sector
+
+
+class BlockValues(NamedTuple):
+    """Blocks, each with a stamp or an operation."""
+
+    addresses: Int64Array
+    values: Int64Array
+
+    def get_tuples(self) -> list[tuple[int, int]]:
+        return list(zip(self.addresses.tolist(), self.values.tolist(), strict=True))
+
+    def select_in(self, other: "BlockValues") -> BoolArray:
+        addresses, values = (
+            np.unique(np.concatenate(columns), return_inverse=True)[1]
+            for columns in zip(self, other, strict=True)
+        )
+        own_keys, other_keys = np.split(addresses * len(values) + values, [len(self.values)])
+        return np.isin(own_keys, other_keys)
+
+
+def get_operations(rows: RecordArray) -> BlockValues:
+    return BlockValues(rows["address"], rows["operation"])
+
+
+def _get_contents(rows: RecordArray) -> BlockValues:
+    return BlockValues(rows["address"], rows["content"])
+
+
+def _select_results(rows: RecordArray) -> RecordArray:
+    return select_rows(rows, np.isin(rows["kind"], RESULT_KINDS))
+
+
+def _select_writes(rows: RecordArray) -> RecordArray:
+    kinds = rows["kind"]
+    is_write = (kinds <= RecordKind.WRITE_FENCED) | (kinds >= RecordKind.WRITE_NOT_ISSUED)
+    return select_rows(rows, is_write)
+
+
+def _select_blocks(addresses: Int64Array, entries: RecordArray) -> RecordArray:
+    """Return an entry for each of the ascending `addresses` that an entry covers."""
+    entries = expand_blocks(select_rows(entries, select_covering(entries, addresses)))
+    return select_rows(entries, select_covering(entries, addresses))
+
+
+class _WindowFilter:
+    """Keeps a block's calls until it has been overwritten after its last late call."""
+
+    def __init__(self, late: RecordArray) -> None:
+        self._addresses, blocks = np.unique(late["address"], return_inverse=True)
+        self._last_ends = np.zeros(len(self._addresses), np.int64)
+        np.maximum.at(self._last_ends, blocks, late["end"])
+        self._later_write_counts = np.zeros(len(self._addresses), np.int64)
+        self._late_operations = np.sort(late["operation"])
+
+    def select_entries(self, entries: RecordArray) -> RecordArray:
+        entries = _select_blocks(self._addresses, select_rows(entries, entries["clock_id"] != 0))
+        blocks = self._addresses.searchsorted(entries["address"])
+        is_later = entries["begin"] > self._last_ends[blocks]
+        is_kept = ~is_later | (self._later_write_counts[blocks] < _WRITES_AFTER_LATE_CALLS)
+        is_write = entries["kind"] == RecordKind.WRITE_ACKNOWLEDGED.value
+        np.add.at(self._later_write_counts, blocks[is_later & is_write], 1)
+        indexes = self._late_operations.searchsorted(entries["content"])
+        returns_late_write = self._late_operations.take(indexes, mode="clip") == entries["content"]
+        return select_rows(entries, is_kept | returns_late_write)
+
+
+def _split_window(
+    window: RecordArray, late: RecordArray, legal: BlockValues
+) -> tuple[RecordArray, RecordArray]:
+    """Return the entries that can be replayed alone, and the late reads that need older writes.
+
+    A read of a version from before the window is left out if that version is still legal.
+    """
+    writes, reads = _select_writes(window), _select_results(window)
+    is_late = get_operations(reads).select_in(get_operations(late))
+    has_write = _get_contents(reads).select_in(get_operations(writes))
+    needs_history = is_late & ~has_write & ~_get_contents(reads).select_in(legal)
+    is_complete = (has_write | np.isin(reads["content"], (ZEROS, PREFILL_STAMP))) & ~needs_history
+    return (
+        concatenate_rows([writes, select_rows(reads, is_complete)]),
+        select_rows(reads, needs_history),
+    )
+
+
+async def collect_entries(reader: LogReader, late: RecordArray, legal: BlockValues) -> RecordArray:
+    """Return one entry per block for the writes and the read results that are replayed.
+
+    `late` has one row per block, and `legal` the stamps that the judge allows for those blocks.
+    """
+    first_page = max(int(late["start_position"].min()) // PAGE_RECORDS - _PAGES_BEFORE_WINDOW, 0)
+    end_page = min((reader.end_position - 1) // PAGE_RECORDS + 1, first_page + _MAX_WINDOW_PAGES)
+    pages = {*range(first_page, end_page), *(late["log_position"] // PAGE_RECORDS).tolist()}
+    window = await reader.read_entries(pages, _WindowFilter(late).select_entries)
+    entries, reads = await asyncio.to_thread(_split_window, window, late, legal)
+
+    blocks = np.unique(reads["address"])
+    older_pages: set[int] = set()
+    for address in blocks.tolist() if first_page else ():
+        block_pages, _ = await reader.find_block_pages(
+            address, first_page * PAGE_RECORDS - 1, _BLOCK_PAGES_BEFORE_WINDOW, 0
+        )
+        older_pages.update(block_pages)
+    older = await reader.read_entries(older_pages, partial(_select_blocks, blocks))
+    stamps = np.concatenate(
+        [
+            reads["content"],
+            _select_results(older)["content"],
+            _select_writes(older)["operation"],
+            legal.values[np.isin(legal.addresses, blocks)],
+            *await _read_sector_stamps(reader, reads),
+        ]
+    )
+    stamp_pages = await reader.find_stamp_pages(set(stamps[stamps > PREFILL_STAMP].tolist()))
+    others = await reader.read_entries(stamp_pages, partial(_select_blocks, blocks))
+    return concatenate_rows([entries, _select_writes(others), reads])
+
+
+async def _read_sector_stamps(reader: LogReader, reads: RecordArray) -> list[Int64Array]:
+    """Return the stamps in invalid bytes, which may be a legal mix of those writes."""
+    stamps = []
+    for position in reads["log_position"][reads["flags"] & FLAG_HAS_PAYLOAD > 0].tolist():
+        records = (await reader.read_payload(position))[1:]
+        words = np.column_stack((records["address"], records["content"])).ravel()
+        stamps.append(np.unique(words[_STAMP_WORD :: SECTOR_SIZE // words.itemsize]))
+    return stamps
