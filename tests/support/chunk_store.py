@@ -46,6 +46,7 @@ class ChunkStore(DirectoryStore, ExtentTarget):
         self.chunk_servers = {}  # by ExtentId
         self.unknown_chunks = set()
         self.scanned_keys = []
+        self.before_query = lambda: None
 
     def get_directory(self, server):
         directory = self.directory / f"chunks-{server}"
@@ -66,6 +67,7 @@ class ChunkStore(DirectoryStore, ExtentTarget):
         return self.placement.unit_blocks
 
     async def locate_extents(self, extents):
+        self.before_query()
         return [self._locate_chunk(chunk) for chunk in extents]
 
     def _locate_chunk(self, chunk):

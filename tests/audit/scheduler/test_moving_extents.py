@@ -293,3 +293,18 @@ async def test_table_that_changes_its_dimensions_is_audited_again(tmp_path):
         store.write_bytes(0, 7, b"x")
         assert_complete(await cluster.run_final())
     assert cluster.list_findings() == [("corrupt_block", 7, [0])]
+
+
+async def test_move_away_and_back_between_two_queries_causes_no_finding(tmp_path):
+    """The store has no versions, and no query shows the chunk's other location."""
+    async with start_cluster(tmp_path, **CHUNKS) as cluster:
+        path, elsewhere = cluster.store.get_chunk_path(2, 7), tmp_path / "moved"
+        path.rename(elsewhere)
+
+        def move_back_after_second_read():
+            if cluster.store.scanned_keys.count(path.name) >= 2 * 3 and elsewhere.exists():
+                elsewhere.rename(path)
+
+        cluster.store.before_query = move_back_after_second_read
+        assert_complete(await cluster.run_final())
+    assert (path.exists(), cluster.ledger.count) == (True, 0)

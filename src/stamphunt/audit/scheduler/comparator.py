@@ -1,7 +1,7 @@
 """Merges a worker's result with the faults and the placement, and reports what it proves.
 
-A difference on a replica proves something only if a placement query that began after the read
-shows the same location, and if every heal window had ended before the read began.
+A difference on a replica proves something only if the placement queries before and after the read
+show the same location, and if every heal window had ended before the read began.
 """
 
 from collections.abc import Callable
@@ -15,9 +15,9 @@ from stamphunt.audit.scheduler.late_heals import LateHealWatch
 from stamphunt.audit.scope import NO_ADDRESSES, Ranges, merge_addresses
 from stamphunt.audit.worker.observation import Observation, select_wrong
 from stamphunt.audit.worker.protocol import ComparisonRequest, ComparisonResult
-from stamphunt.audit.worker.sources import SourcePlan
+from stamphunt.audit.worker.sources import SourceGroup, SourcePlan
 from stamphunt.model.arrays import BoolArray, Int64Array
-from stamphunt.model.content import UNREADABLE
+from stamphunt.model.content import MISSING, UNREADABLE, ZEROS
 
 
 @dataclass(frozen=True)
@@ -160,9 +160,13 @@ class Comparator:
             return has_wrong, is_void
         addresses = found.addresses[has_wrong]
         extent_map = extent_map.select_holding(addresses)
-        is_valid, is_due = await self.confirm_copies(extent_map, generation_seconds, start_seconds)
         indexes = extent_map.units.get_member_indexes(addresses)
-        is_void[has_wrong] = ~is_valid[indexes]
+        if not all(location.version for location in extent_map.locations):
+            is_void[has_wrong] = await self._select_possibly_moved(
+                extent_map, found.select_blocks(has_wrong), is_wrong[:, has_wrong]
+            )
+        is_valid, is_due = await self.confirm_copies(extent_map, generation_seconds, start_seconds)
+        is_void[has_wrong] |= ~is_valid[indexes]
         is_proven = is_wrong & ~is_void
         is_proven[:, has_wrong] &= is_due[:, indexes]
         is_reported: BoolArray = np.logical_or.reduce(is_proven)
@@ -174,6 +178,23 @@ class Comparator:
                 self._late_heals.watch_mismatch(*mismatch, generation_seconds)
         is_settled = (is_proven | ~(is_wrong | found.select_illegal())).all(axis=0)
         return is_reported & is_settled, is_void
+
+    async def _select_possibly_moved(
+        self, extent_map: ExtentMap, found: Observation, is_wrong: BoolArray
+    ) -> BoolArray:
+        """Query the placement, read the blocks once more, and mark those that have changed.
+
+        `extent_map` may be old. Without a version, an extent that moved away and back since then
+        looks unchanged, so only a read between two consecutive queries is evidence.
+        """
+        environment = self._environment
+        current = await environment.locator.query_locations(extent_map.units)
+        group = SourceGroup(environment.context, environment.plan_sources(extent_map))
+        contents = (await group.read_blocks(found.addresses)).contents
+        is_same = (contents == found.contents) | ((contents == MISSING) & (found.contents == ZEROS))
+        indexes = extent_map.units.get_member_indexes(found.addresses)
+        has_changed: BoolArray = np.logical_or.reduce(is_wrong & ~is_same)
+        return has_changed | ~extent_map.mark_unchanged(current)[indexes]
 
     async def confirm_copies(
         self, extent_map: ExtentMap, generation_seconds: float, start_seconds: float
