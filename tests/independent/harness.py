@@ -97,7 +97,10 @@ class RecordedRun(Run):
             "contract": {"heal_window": "8s"},
         }
         if self.store:
-            defaults = {"target": {"adapter": "recorded_directories"}}
+            defaults = {
+                "target": {"adapter": "recorded_directories"},
+                "verdict": {"max_error_fraction": 0.2},  # it fails writes without any fault
+            }
         path = self.directory.with_suffix(".toml")
         path.write_text(
             format_scenario(merge_settings(merge_settings(BASE_SETTINGS, defaults), settings))
@@ -183,7 +186,8 @@ class RecordedRun(Run):
         assert_empty(oracle.find_illegal_reads(self.record))
         assert_empty(self.find_wrong_stored_blocks())
         assert_empty(oracle.find_unread_blocks(self.record))
-        last_write_time = max(item.begin for item in self.record.operations if item.is_write)
+        operations = self.record.list_client_operations()  # the closing probes follow the audit
+        last_write_time = max(item.begin for item in operations if item.is_write)
         assert self.exit_time - last_write_time > self.verdict["heal_window_seconds"]
 
     def check_failing_run(self):

@@ -68,6 +68,33 @@ async def test_version_is_not_reused_after_delete(kind, tmp_path):
 
 
 @every_store
+async def test_delete_prefix_keeps_other_keys(kind, tmp_path):
+    async with open_store(kind, tmp_path) as store:
+        for key in ("a/1", "a/é", "a0", "a"):
+            await store.put(key, b"")
+        await store.delete_prefix("a/")
+        assert list(await store.get_prefix("a")) == ["a", "a0"]
+
+
+@requires_etcd
+async def test_compaction_keeps_the_size_of_etcd_flat(tmp_path):
+    async with open_etcd(tmp_path) as (store, _):
+
+        async def get_used_bytes():
+            return int((await store._post("/maintenance/status", {}))["dbSizeInUse"])
+
+        for _ in range(200):
+            await retry_until_available(lambda: store.put("status", bytes(50_000)))
+        assert await get_used_bytes() > 5_000_000
+        compactions = asyncio.create_task(store.run_compactions(interval_seconds=0.2))
+        async with asyncio.timeout(60):
+            while await retry_until_available(get_used_bytes) > 1_000_000:
+                await retry_until_available(lambda: store.put("clock", b"1"))
+        compactions.cancel()
+        assert len((await store.get("status")).value) == 50_000
+
+
+@every_store
 async def test_get_prefix_returns_matching_keys_in_order(kind, tmp_path):
     async with open_store(kind, tmp_path) as store:
         for key in ("a/2", "a/é", "a0", "a/1", "b/1", "a"):

@@ -100,8 +100,10 @@ class StepRunner:
                 await components.reaper.settle_writers()
             case Step.HEAL:
                 await asyncio.sleep(0)  # the activity FINAL_AUDIT starts
-                while components.auditor.get_progress().is_waiting_for_heal_window:
-                    await asyncio.sleep(5 * _POLL_INTERVAL_SECONDS)
+                while (audit := components.auditor.get_progress()).is_waiting_for_heal_window:
+                    await asyncio.sleep(
+                        min(max(audit.seconds_left or 0, _POLL_INTERVAL_SECONDS), 1)
+                    )
             case Step.AUDIT:
                 async with run_in_background(self._inject_faults("final_audit")):
                     await self._audit_ended.wait()

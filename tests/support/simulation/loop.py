@@ -15,6 +15,7 @@ class Process:
         self.is_alive = True
         self.is_paused = False
         self.deferred_handles = []
+        self.exit_callbacks = []
         self.context = contextvars.Context()
         self.context.run(CURRENT_PROCESS.set, self)
         loop.processes.append(self)

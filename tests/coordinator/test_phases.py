@@ -1,0 +1,64 @@
+"""The phase machine alone."""
+
+import pytest
+
+from stamphunt.coordinator.phases import (
+    PhaseMachine,
+    Step,
+    StepProgress,
+    describe_excessive_stalls,
+    plan_steps,
+)
+from stamphunt.coordinator.state import CoordinatorState
+from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.evidence import DrainEvidence
+from tests.support.nodes import create_spec
+
+SPEC = create_spec([])
+STEPS = plan_steps("run", "starting")
+
+
+def advance_to_step(step):
+    machine = PhaseMachine(SPEC, "run", CoordinatorState())
+    machine.begin_step(0, 0)
+    while machine.step != step:
+        machine.complete_step(DrainEvidence())
+        machine.begin_step(0, 0)
+    return machine
+
+
+@pytest.mark.parametrize("step", STEPS)
+def test_every_step_has_a_deadline_and_a_progress_line(step):
+    machine, progress = advance_to_step(step), StepProgress("the cause")
+    assert any(machine.advance_time(seconds, progress) for seconds in range(3600))
+    line = machine.describe_wait(3)
+    assert line.startswith(f"waiting for {step} (") and line.endswith("s): the cause")
+    if step in (Step.CONTACT_MACHINES, Step.CREATE_FILES):
+        with pytest.raises(ConfigurationError, match="the cause"):
+            machine.expire_step()
+    else:
+        machine.expire_step()
+        assert machine.step != step
+
+
+def test_progress_and_pauses_of_the_coordinator_do_not_use_up_a_timeout():
+    machine = advance_to_step(Step.PROBE)
+    assert not machine.advance_time(1000, StepProgress())
+    for seconds in range(1000, 2000):
+        assert not machine.advance_time(seconds, StepProgress(marker=seconds // 10))
+
+
+def test_expired_drain_is_remembered_by_the_next_coordinator():
+    machine = advance_to_step(Step.DRAIN)
+    assert Step.DRAIN in plan_steps("run", machine.state.phase)
+    machine.expire_step()
+    assert machine.begin_step(1, 1)
+    restarted = PhaseMachine(SPEC, "run", machine.state)
+    while restarted.step:
+        restarted.complete_step(DrainEvidence())
+    assert restarted.state.drain is None and list(restarted.state.expired_steps) == ["DRAIN"]
+
+
+def test_endless_stall_ends_the_run():
+    assert describe_excessive_stalls(SPEC, 1000, 500) == ""
+    assert "stalled for 900 s" in describe_excessive_stalls(SPEC, 1000, 900)
