@@ -14,7 +14,7 @@ from stamphunt.faults.injector import FaultInjector
 from stamphunt.faults.timeline import Timeline
 from stamphunt.model.roles import ROLES
 from stamphunt.model.run import Endpoint
-from stamphunt.model.scenario import FaultSettings, Scenario
+from stamphunt.model.scenario import FaultSettings, Scenario, TargetSettings
 from tests.support.nodes import create_context, create_spec, start_metadata_store, wait_until
 
 NODE_PROCESSES = {
@@ -28,7 +28,11 @@ NODE_PROCESSES = {
 
 def create_fault_spec(*faults, real_disk_faults=False, **scenario_keys):
     """`faults` are dictionaries of FaultSettings. Each node has its own loopback address."""
-    scenario = Scenario(faults=[FaultSettings(**fault) for fault in faults], **scenario_keys)
+    scenario = Scenario(
+        target=TargetSettings(options={"server_count": 3}),
+        faults=[FaultSettings(**fault) for fault in faults],
+        **scenario_keys,
+    )
     spec = create_spec(["agent-0"], scenario, server_count=3)
     endpoints = dict(spec.endpoints)
     prefix, _, last = endpoints["agent-0"].host.rpartition(".")
