@@ -15,7 +15,12 @@ from stamphunt.targets.directory import (
     require_own_directory,
 )
 from stamphunt.targets.extents import ExtentTarget
-from stamphunt.targets.gluster.volume import GlusterVolume, read_volume, require_volume
+from stamphunt.targets.gluster.volume import (
+    GlusterVolume,
+    reaches_all_replica_sets,
+    read_volume,
+    require_volume,
+)
 from stamphunt.targets.mounted import AbsolutePath, MountClientTarget, MountOptions
 from stamphunt.targets.protocol import ReplicaUnavailableError
 from stamphunt.targets.registry import get_options
@@ -103,7 +108,10 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
 
     async def locate_extents(self, extents: Sequence[ExtentId]) -> list[ExtentLocation]:
         volume = await run_in_thread(lambda: read_volume(self.mounts[0]))
+        were_holes_reliable = await self._are_holes_reliable(volume)
         locations = await query_in_threads(lambda item: self._locate_extent(volume, item), extents)
+        if not (were_holes_reliable and await self._are_holes_reliable(volume)):
+            locations = {key: item for key, item in locations.items() if item != HOLE_EXTENT}
         if volume != await run_in_thread(lambda: read_volume(self.mounts[0])):
             return await self.locate_extents(extents)  # bricks were added or replaced meanwhile
         return [locations.get(extent, UNKNOWN_EXTENT) for extent in extents]
@@ -113,6 +121,15 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
 
     async def get_server_host(self, server_name: str) -> str:
         return server_name.partition(":/")[0]
+
+    def _get_shard_mount(self) -> Path:
+        return Path(self.options.shard_mount or self.mounts[0])
+
+    async def _are_holes_reliable(self, volume: GlusterVolume) -> bool:
+        """Return whether a shard that is not found was never created."""
+        return volume.shard_size is not None and await run_in_thread(
+            lambda: reaches_all_replica_sets(self._get_shard_mount(), volume)
+        )
 
     def _require_planned_volume(self, mount: Path) -> GlusterVolume:
         volume, planned_bricks = require_volume(mount), self.context.spec.server_names
@@ -130,7 +147,7 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
             return ExtentLocation(bricks, key=path if volume.shard_size else "")
         gfid = os.getxattr(self.mounts[0] / path, _GFID_ATTRIBUTE).rstrip(b"\0").decode()
         key = f"{_SHARD_DIRECTORY}/{gfid}.{extent.extent_index}"
-        mount = Path(self.options.shard_mount or self.mounts[0])
+        mount = self._get_shard_mount()
         try:
             return ExtentLocation(_find_bricks(volume, mount / key), key=key)
         except PermissionError as error:

@@ -7,8 +7,7 @@ from pathlib import Path
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.units import parse_size
 
-GRAPH_PATH = ".meta/graphs/active/volfile"
-
+_GRAPH_DIRECTORY = ".meta/graphs/active"
 _DEFAULT_SHARD_SIZE = "64MB"
 
 
@@ -50,7 +49,15 @@ def parse_graph(text: str) -> GlusterVolume:
 
 def read_volume(mount: Path) -> GlusterVolume:
     """Raises OSError if `mount` does not answer."""
-    return parse_graph((mount / GRAPH_PATH).read_text(errors="replace"))
+    return parse_graph((mount / _GRAPH_DIRECTORY / "volfile").read_text(errors="replace"))
+
+
+def reaches_all_replica_sets(mount: Path, volume: GlusterVolume) -> bool:
+    """If it does not, the mount answers ENOENT for the files of the others."""
+    return all(
+        "up = 1" in (mount / _GRAPH_DIRECTORY / name / "private").read_text().splitlines()
+        for name in volume.replica_sets
+    )
 
 
 def require_volume(mount: Path) -> GlusterVolume:
@@ -60,7 +67,7 @@ def require_volume(mount: Path) -> GlusterVolume:
     except OSError as error:
         raise ConfigurationError(
             f"mount {mount} is not the root of a mounted GlusterFS volume. Is it a bare mount "
-            f"point? {GRAPH_PATH}: {error.strerror}"
+            f"point? {_GRAPH_DIRECTORY}: {error.strerror}"
         ) from error
 
 
