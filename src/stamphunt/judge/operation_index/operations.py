@@ -85,7 +85,11 @@ class OperationFinder:
             key for key, item in operations.items() if not (has_later_pages and _is_unsettled(item))
         ]
         nearest = sorted(candidates, key=lambda key: _get_distance(operations[key], position))
-        kept = stamp_set.intersection(operations).union(nearest[:limit])
+        # More than `limit` operations may overlap the violating read at `log_position`.
+        required = stamp_set.union(
+            window["operation"][window["log_position"] == log_position].tolist()
+        )
+        kept = required.intersection(operations).union(nearest[:limit])
         if unsettled := {key for key in kept if _is_unsettled(operations[key])}:
             writer_pages = await reader.find_writer_pages(
                 {operations[key].writer for key in unsettled},
