@@ -103,3 +103,9 @@ def test_more_replicas_than_servers_are_refused(tmp_path):
     for command in ("validate", "run"):
         result = run_stamphunt(command, path, exit_code=2, cwd=tmp_path)
         assert "contract.replica_count = 16: the store has 3 servers" in result.stderr
+
+
+def test_too_long_output_path_is_refused(tmp_path):
+    directory = tmp_path.joinpath(*["x" * 200] * 3)
+    result = run_stamphunt("run", "--output-directory", directory, exit_code=2)
+    assert "characters" in result.stderr

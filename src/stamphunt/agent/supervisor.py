@@ -230,16 +230,18 @@ class Supervisor:
         if crash_exit_code is not None:
             self._record_crash(child, crash_exit_code)
             delay = min(0.1 * child.crash_count, _MAX_RESTART_DELAY_SECONDS)
+        # Without these processes, nothing else would end the run.
+        is_essential = is_coordinator or child.process.kind == "metadata"
         if child.failure and child.failure.is_configuration_error:
-            if is_coordinator or child.process.kind == "metadata":
+            if is_essential:
                 self._finish_run(ConfigurationError(child.failure.error))
             self.configuration_error = self.configuration_error or child.failure.error
         failure_limit = _MAX_COORDINATOR_FAILURES + self._context.spec.scenario.duration // 3600
-        if is_coordinator and child.failure_count >= failure_limit:
+        if is_essential and child.failure_count >= failure_limit:
             log_path = get_log_path(self._context.machine_directory, child.process.node_name)
             self._finish_run(
                 RunAbortedError(
-                    f"the coordinator crashed {child.failure_count} times, last with "
+                    f"{child.process.name} crashed {child.failure_count} times, last with "
                     f"{child.last_error}; see {log_path}"
                 )
             )
