@@ -106,8 +106,8 @@ async def test_load_outlasts_a_journal_stall_until_its_permit_ends(tmp_path, mon
 
 async def test_recorded_times_enclose_each_call(tmp_path):
     def prepare(harness):
-        loop = asyncio.get_running_loop()
-        harness.store.handle_call = lambda call: loop.call_later(0.02, call.finish)
+        loop, delays = asyncio.get_running_loop(), itertools.cycle([0.5] + [0.01] * 20)
+        harness.store.handle_call = lambda call: loop.call_later(next(delays), call.finish)
 
     async with run_load(tmp_path, prepare=prepare) as harness:
         await harness.wait_for_calls(1000)

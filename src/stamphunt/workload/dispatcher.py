@@ -27,9 +27,14 @@ from stamphunt.workload.planner.planner import Planner
 from stamphunt.workload.requests import SECOND, RequestArray, create_requests
 from stamphunt.workload.spool.host import HostSpools, WriterSpool
 from stamphunt.workload.spool.layout import EventArray
+from stamphunt.workload.spool.relay_kernels import ScanTimes
 
 # A request is revised, and its replicas are checked, at least this long before it is due.
 _MIN_REVISION_LEAD_SECONDS = 0.5
+_MIN_HINT_LEAD_SECONDS = 0.03
+# A call that is reported as running begins at the time in its slot. The time in its outcome is
+# later and more exact, so the watermark waits for the outcomes of short calls.
+_MAX_WATERMARK_DELAY_SECONDS = 0.15
 _MAX_REPEATED_READS = 64  # per scan
 _MAX_READ_REPEATS = 4  # of one block with the same invalid bytes
 _MAX_REMEMBERED_READS = 4096
@@ -60,6 +65,8 @@ class Dispatcher:
         self._spools = spools
         self._is_regular = spec.contract.consistency == "regular"
         self._revision_lead = int((_MIN_REVISION_LEAD_SECONDS + interval) * SECOND)
+        self._hint_lead = int((_MIN_HINT_LEAD_SECONDS + interval) * SECOND)
+        self._watermark_delay = int(min(_MAX_WATERMARK_DELAY_SECONDS, interval) * SECOND)
         self._generator = random.Random(f"{spec.scenario.seed}/{host_index}/{start_id}/schedule")
         self._planner = Planner(spec.scenario, spec.layout, host_index, start_id)
         self._base_rate = mix.arrivals_per_second / workload.client_count
@@ -95,12 +102,18 @@ class Dispatcher:
             is_moved[self._add_rewrites(upcoming, order)] = True
         self._spools.add_requests(upcoming[is_moved], is_ordered=False)
 
-    def scan_plans(self, now: int) -> RequestArray:
-        """Return the requests that have become upcoming."""
+    def scan_plans(self, now: int) -> tuple[ScanTimes, RequestArray]:
+        """Return the scan's times, and the requests that have become upcoming."""
         if not self._load.rate_multiplier:  # a request may have been between two of its calls
             self._spools.cancel_requests()
-        expired_before = now - int(MAX_BACKLOG_SECONDS * SECOND) if self._base_rate else 0
-        return self._spools.scan_slots(now, expired_before, now + self._revision_lead)
+        times = ScanTimes(
+            scanned_at=now,
+            watermark=now - self._watermark_delay,
+            expired_before=now - int(MAX_BACKLOG_SECONDS * SECOND) if self._base_rate else 0,
+            upcoming_before=now + self._revision_lead,
+            aimed_before=now + self._hint_lead,
+        )
+        return times, self._spools.scan_slots(times)
 
     def revise_requests(self, upcoming: RequestArray, now: int) -> RequestArray:
         """Replace those that need another range, and return the others.

@@ -196,7 +196,7 @@ class Relay:
             return  # the clients have stopped, and the spools keep the rest
         dead_count = sum(map(spools.close_if_dead, spools.by_writer.keys() - self._clients.keys()))
         now = read_raw_time()
-        upcoming = dispatcher.scan_plans(now)
+        scan, upcoming = dispatcher.scan_plans(now)
         self.spot_checker.observe_events(spools.collect_events())
         events = spools.get_unshipped_events()
         self._statistics.add_events(events, now / SECOND)
@@ -207,7 +207,7 @@ class Relay:
                 self.spot_checker.add_upcoming_requests(dispatcher.revise_requests(upcoming, now))
             self._send_offer(hints, dispatcher.take_outgoing_requests())
             dispatcher.extend_plans(now)
-        shipment = spools.take_records(now)
+        shipment = spools.take_records(scan)
         was_active, self._is_active = self._is_active, load.is_loading or spools.has_open_requests()
         if was_active or self._is_active or dead_count or len(shipment.records):
             self._shipper.add_shipment(shipment, is_last=not self._is_active)
@@ -217,7 +217,8 @@ class Relay:
             self._shipper.add_shipment(shipment)
 
     def _handle_confirmation(self, shipment: Shipment, wait_seconds: float) -> None:
-        self._confirmed_scan_at = shipment.scanned_at or self._confirmed_scan_at
+        if shipment.scan:
+            self._confirmed_scan_at = shipment.scan.scanned_at
         permitted_until = min(
             self._confirmed_scan_at + int(PERMIT_SECONDS * SECOND), self._link.valid_until
         )

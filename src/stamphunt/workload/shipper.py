@@ -56,12 +56,12 @@ class Shipper:
             pending = await self._unsent.get()
             if isinstance(pending, Exception):
                 raise pending
-            scanned_at = pending.shipment.scanned_at
+            scan = pending.shipment.scan
             for records, is_rest in _split_records(pending.shipment.records):
-                if scanned_at is None:
+                if scan is None:
                     appends = self._encoder.encode_intents(records) if len(records) else {}
                 else:
-                    watermark = scanned_at if is_rest else None
+                    watermark = scan.watermark if is_rest else None
                     appends = await self._encoder.encode_records(
                         records, watermark, pending.is_last
                     )

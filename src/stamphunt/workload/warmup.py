@@ -33,7 +33,9 @@ def load_kernels() -> None:
     spool = layout.SpoolArrays(header, integers, integers, integers, integers, planned, events)
     relay_kernels.add_requests(spool, planned[:0], True, records, 0)
     relay_kernels.cancel_requests(spool)
-    relay_kernels.scan_slots(spool, integers, 0, 0, 0, 0, records, 0, planned, 0)
+    relay_kernels.scan_slots(
+        spool, integers, relay_kernels.ScanTimes(0, 0, 0, 0, 0), 0, records, 0, planned, 0
+    )
     relay_kernels.collect_upcoming(spool, integers, planned, 0)
     relay_kernels.collect_events(spool, 0, events, 0)
     relay_kernels.end_interrupted_calls(spool, 0)

@@ -34,6 +34,9 @@ LISTED_END, NEXT_ORDERED, FENCED_SEQUENCE, READY_COUNT, READY = range(5)
 
 _NO_EVENT = 0
 _OK = BlockStatus.OK.value
+# After each of PEER_READS, in nanoseconds. The gaps grow, because the write's latency is unknown,
+# and a read from another machine is provably later only after the blind interval.
+_PEER_READ_GAPS = np.array([0, 0, 250, 500, 1000, 3000, 12_000, 0]) * 1000
 
 _encode_server = subroutine(encode_server)
 
@@ -220,6 +223,9 @@ def record_outcomes(
             request = spool.slots[table[SLOT, column]]
             scheduled_at = min(request["due_at"] or issued_at, issued_at)
             is_rare = request["is_rare"]
+            if request["pattern"] == requests.PEER_READS:
+                step = layout.get_step(spool.states[table[SLOT, column]])
+                request["due_at"] = now + _PEER_READ_GAPS[step]
         completed_at = table[COMPLETED_AT, column] or now
         call = CallDetails(
             table[SEQUENCE, column], scheduled_at, issued_at, completed_at, is_rare, is_late

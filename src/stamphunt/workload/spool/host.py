@@ -22,6 +22,7 @@ from stamphunt.workload.row_buffer import RowBuffer
 from stamphunt.workload.spool import layout, relay_kernels
 from stamphunt.workload.spool.file import SPOOL_SUFFIX, DamagedSpoolError, SpoolFile, remove_spool
 from stamphunt.workload.spool.records import convert_events
+from stamphunt.workload.spool.relay_kernels import ScanTimes
 
 logger = logging.getLogger(__name__)
 
@@ -31,7 +32,7 @@ class WriterSpool:
     file: SpoolFile
     seen_states: Int64Array  # by slot: the state that a scan has reported
     collected_count: int  # of events
-    scanned_at: int = 0
+    watermark: int = 0  # of the last scan
     is_closed: bool = False  # the client is dead, and each of its calls has an event
     first_unshipped_due_at: int = NEVER
     # As of the last scan.
@@ -52,10 +53,10 @@ class _Progress(NamedTuple):
 
 @dataclass(slots=True)
 class Shipment:
-    """Records for the journal. Without `scanned_at`, they are only intents."""
+    """Records for the journal. Without `scan`, they are only intents."""
 
     records: RecordArray
-    scanned_at: int | None
+    scan: ScanTimes | None
     progress: list[_Progress]
     payload_paths: list[Path] = field(default_factory=list)
 
@@ -128,12 +129,10 @@ class HostSpools:
         for spool in self.by_writer.values():
             relay_kernels.cancel_requests(spool.file.arrays)
 
-    def scan_slots(
-        self, scanned_at: int, expired_before: int, upcoming_before: int
-    ) -> RequestArray:
+    def scan_slots(self, times: ScanTimes) -> RequestArray:
         """Return the requests that have become upcoming. Call `collect_events` afterwards.
 
-        In that order, each call that began before `scanned_at` is seen running, or with its result.
+        In that order, each call that began before the watermark is seen running or with a result.
         """
         records, upcoming = self._slot_records, self._upcoming
         for spool in self.by_writer.values():
@@ -148,16 +147,14 @@ class HostSpools:
             ) = relay_kernels.scan_slots(
                 spool.file.arrays,
                 spool.seen_states,
-                spool.scanned_at,
-                scanned_at,
-                expired_before,
-                upcoming_before,
+                times,
+                spool.watermark,
                 records.rows,
                 records.count,
                 upcoming.rows,
                 upcoming.count,
             )
-            spool.scanned_at = scanned_at
+            spool.watermark = times.watermark
         return upcoming.take_rows()
 
     def collect_upcoming(self) -> RequestArray:
@@ -185,14 +182,14 @@ class HostSpools:
         spools = [s for s in self.by_writer.values() if s.first_unshipped_due_at < NEVER]
         return Shipment(self._intents.take_rows(), None, list(map(self._take_progress, spools)))
 
-    def take_records(self, scanned_at: int) -> Shipment:
-        """Return everything up to the scan at `scanned_at`."""
+    def take_records(self, scan: ScanTimes) -> Shipment:
+        """Return everything up to the last scan."""
         records = self._intents
         records.append_rows(self._slot_records.take_rows())
         payload_paths = convert_events(self.get_unshipped_events(), self._directory, records)
         self._events.count = self._returned_count = 0
         progress = list(map(self._take_progress, self.by_writer.values()))
-        return Shipment(records.take_rows(), scanned_at, progress, payload_paths)
+        return Shipment(records.take_rows(), scan, progress, payload_paths)
 
     def confirm_shipment(self, shipment: Shipment, permitted_until: int, now: int) -> list[int]:
         """Call in the order of the shipments. Return the writers that need a wake-up."""
@@ -201,9 +198,9 @@ class HostSpools:
             if self.by_writer.get(spool.file.writer) is not spool:
                 continue
             header = spool.file.arrays.header
-            if shipment.scanned_at is not None:
+            if shipment.scan is not None:
                 header[layout.CONFIRMED_EVENT_COUNT] = event_count
-                header[layout.CONFIRMED_SCAN_AT] = shipment.scanned_at
+                header[layout.CONFIRMED_SCAN_AT] = shipment.scan.scanned_at
                 if is_final:
                     self._remove_spool(spool)
                     continue

@@ -3,6 +3,8 @@
 Kernels append to the caller's arrays at a given count, and return the new count.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
 from stamphunt.judge.jit import kernel, subroutine
@@ -21,6 +23,14 @@ from stamphunt.workload.spool import layout
 from stamphunt.workload.spool.layout import CallDetails, EventArray, SpoolArrays
 
 DAMAGED = -1
+
+
+class ScanTimes(NamedTuple):
+    scanned_at: int  # read before the scan
+    watermark: int  # calls that began before it are reported as running, if they are
+    expired_before: int  # requests that were due before it are cancelled; 0 cancels none
+    upcoming_before: int
+    aimed_before: int  # an aimed read becomes upcoming later, so that its hint is recent
 
 
 @subroutine
@@ -142,10 +152,8 @@ def cancel_requests(spool: SpoolArrays) -> None:
 def scan_slots(
     spool: SpoolArrays,
     seen_states: Int64Array,
-    previous_scan_at: int,
-    scanned_at: int,
-    expired_before: int,
-    upcoming_before: int,
+    times: ScanTimes,
+    previous_watermark: int,
     records: RecordArray,
     record_count: int,
     upcoming: RequestArray,
@@ -161,9 +169,16 @@ def scan_slots(
         status, is_new = state & layout.STATUS_MASK, state != seen_states[slot]
         if status == layout.PLANNED:
             planned_count += 1
-            if expired_before and request["due_at"] < expired_before:
+            if request["due_at"] < times.expired_before:
                 _cancel_slot(spool, state)
-            elif is_new and not layout.get_step(state) and request["due_at"] < upcoming_before:
+            elif (
+                is_new and not layout.get_step(state) and request["due_at"] < times.upcoming_before
+            ):
+                if (
+                    request["pattern"] == requests.AIMED_READ
+                    and request["due_at"] >= times.aimed_before
+                ):
+                    continue
                 upcoming[upcoming_count] = request
                 upcoming[upcoming_count]["replaced_state"] = seen_states[slot] = state
                 upcoming_count += 1
@@ -171,20 +186,23 @@ def scan_slots(
         running_count += status == layout.STARTED
         if not is_new or _is_free(spool, slot, state):
             continue
-        seen_states[slot], step = state, layout.get_step(state)
+        step, started_at = layout.get_step(state), spool.started_at[slot]
+        # If the state has changed, the call has its outcome, and `started_at` may be the next one's.
+        if status == layout.STARTED and (
+            started_at >= times.watermark or load_word(get_pointer(spool.states, slot)) != state
+        ):
+            continue
+        seen_states[slot] = state
         if status == layout.STARTED:
-            started_at = spool.started_at[slot]
-            if load_word(get_pointer(spool.states, slot)) != state:
-                continue  # the call has its outcome, and `started_at` may be that of the next one
             is_write = requests.is_write_step(request["pattern"], step)
             kind = RecordKind.WRITE_STARTED.value if is_write else RecordKind.READ_BEGIN.value
-            # The previous scan did not see the call, so it was issued after that scan began.
-            issued_at = max(started_at, previous_scan_at)
+            # The previous scan did not report the call, so it was issued after that watermark.
+            issued_at = max(started_at, previous_watermark)
             record_count = _append_records(
                 spool, request, step, kind, issued_at, records, record_count
             )
         else:
-            spool.reported_at[slot] = scanned_at
+            spool.reported_at[slot] = times.scanned_at
             record_count = _append_write_records(
                 spool, request, step, RecordKind.WRITE_NOT_ISSUED.value, records, record_count
             )

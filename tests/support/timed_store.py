@@ -1,0 +1,302 @@
+"""A store with defects that last milliseconds, and a record of each call with its true times.
+
+The store is one directory that all clients lock and write, so no process of a run can take it down.
+Its adapter uses only the documented interface. The record is kept inside the store's calls, by
+another clock than the checker's, in a shared mapping: SIGKILL loses none of it, and no system call
+lies between a call's end time and its return.
+"""
+
+import contextlib
+import fcntl
+import itertools
+import json
+import math
+import mmap
+import os
+import random
+import struct
+import time
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+from msgspec import Struct
+
+from benchmarks.support.scenarios import format_scenario, merge_settings
+from stamphunt.model.layout import split_address
+from stamphunt.model.placement import Placement
+from stamphunt.model.scenario import Contract
+from stamphunt.targets.directory import DirectoryReplicaReader
+from stamphunt.targets.protocol import BlockStatus, Target
+from stamphunt.targets.registry import get_options
+from stamphunt.targets.threaded import ThreadedSession
+from tests.support.runs import Run, run_command
+
+BLOCK_SIZE = 4096
+FIRST_BULK_SESSION = 1 << 32
+CORRUPT = -1  # in place of a stamp
+_TIME = struct.Struct("<d")
+_CALL = struct.Struct("<?qqdqd")
+_RESULT = struct.Struct("<qd")  # the end of a _CALL
+_MAX_CALLS = 100_000  # per client
+_LATE_READ_PROBABILITY = 0.02
+
+SETTINGS = {
+    "duration": "4s",
+    "disk_faults": "emulated",
+    "workload": {
+        "client_count": 4,
+        "file_count": 4,
+        "file_size": "4MiB",
+        "prefill_fraction": 1.0,
+        "block_writes_per_second": 1000,
+        "write_blocks": [1, 1],
+        "read_blocks": [1, 1],
+        "operation_timeout": "20s",
+    },
+}
+
+
+class TimedOptions(Struct):
+    root: str
+    defect: str = ""  # has no effect while the file `disarmed` exists in `root`
+    window_seconds: float = 0.0
+    uses_threads: bool = True
+
+
+class TimedClient:
+    """Beside each file, `.previous` holds each block's acknowledgement time and older content."""
+
+    def __init__(self, scenario, session_id):
+        self._options = get_options(scenario)
+        self._timeout = scenario.workload.operation_timeout
+        self._file_size = scenario.workload.file_size
+        self._root = Path(self._options.root)
+        self._is_load = session_id < FIRST_BULK_SESSION
+        self._call_ids = itertools.count()
+        with (self._root / f"{session_id}.calls").open("w+b") as stream:
+            stream.truncate(_CALL.size * (_MAX_CALLS if self._is_load else 1))
+            self._record = mmap.mmap(stream.fileno(), 0)
+
+    def write(self, path, offset, data, begin=None):
+        begin = begin or time.monotonic()
+        if not self._is_load:
+            with self._lock_file(path) as descriptor:
+                return os.pwrite(descriptor, data, offset)
+        stamp = _get_stamp(data)
+        result = self._record_request(True, path, offset, stamp, begin)
+        with self._lock_file(path) as descriptor, self._lock_file(f"{path}.previous") as previous:
+            entry_offset = 2 * offset
+            if not self._is_in_window("dropped_overwrite", previous, entry_offset, begin):
+                os.pwrite(previous, os.pread(descriptor, BLOCK_SIZE, offset), entry_offset + 8)
+                os.pwrite(descriptor, data, offset)
+            os.pwrite(previous, _TIME.pack(time.monotonic()), entry_offset)
+        self._record[result] = _RESULT.pack(stamp, time.monotonic())
+        return len(data)
+
+    def read_into(self, path, offset, buffer, begin=None):
+        begin = begin or time.monotonic()
+        if not self._is_load or len(buffer) != BLOCK_SIZE or offset >= self._file_size:
+            with self._lock_file(path) as descriptor:  # a size check, or the read-back
+                return os.preadv(descriptor, [buffer], offset)
+        result = self._record_request(False, path, offset, 0, begin)
+        with self._lock_file(path) as descriptor, self._lock_file(f"{path}.previous") as previous:
+            os.preadv(descriptor, [buffer], offset)
+            if self._is_in_window("stale_read", previous, 2 * offset, begin):
+                os.preadv(previous, [buffer], 2 * offset + 8)
+        stamp, defect = _get_stamp(buffer), self._get_defect()
+        is_late = defect.startswith("late_") and random.random() < _LATE_READ_PROBABILITY
+        if is_late:
+            time.sleep(self._timeout + 0.3)
+        if is_late and defect == "late_zeros":
+            buffer[:], stamp = bytes(BLOCK_SIZE), 0
+        elif is_late or defect == "corrupt_read":  # the sector headers stay intact
+            buffer[32:512], stamp = random.randbytes(480), CORRUPT
+        self._record[result] = _RESULT.pack(stamp, time.monotonic())
+        return len(buffer)
+
+    def close(self):
+        self._record.close()
+
+    @contextlib.contextmanager
+    def _lock_file(self, path):
+        descriptor = os.open(f"{self._root}/{path}", os.O_RDWR | os.O_CREAT)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            yield descriptor
+        finally:
+            os.close(descriptor)
+
+    def _get_defect(self):
+        return "" if os.access(f"{self._root}/disarmed", os.F_OK) else self._options.defect
+
+    def _is_in_window(self, defect, previous, entry_offset, begin):
+        (acknowledged_at,) = _TIME.unpack(os.pread(previous, 8, entry_offset) or bytes(8))
+        is_recent = begin < acknowledged_at + self._options.window_seconds
+        return is_recent and self._get_defect() == defect
+
+    def _record_request(self, is_write, path, offset, stamp, begin):
+        file_index, block = int(path.rpartition("/f")[2]), offset // BLOCK_SIZE
+        row = _CALL.pack(is_write, file_index, block, begin, stamp, math.inf)
+        end = (next(self._call_ids) + 1) * _CALL.size
+        self._record[end - _CALL.size : end] = row
+        return slice(end - _RESULT.size, end)
+
+
+def _get_stamp(data):
+    return struct.unpack_from("<q", data, 24)[0]
+
+
+class InlineSession:
+    """Makes each call on the event loop, so that no thread switch lies between two calls."""
+
+    max_outstanding_requests = 1
+
+    def __init__(self, client, layout):
+        self._client, self._layout = client, layout
+
+    def submit(self, batch, on_complete):
+        begin = time.monotonic()
+        file_index, block = split_address(int(batch.addresses[0]))
+        transfer = self._client.write if batch.is_write[0] else self._client.read_into
+        indexes, batch.statuses[:] = np.zeros(1, np.int64), BlockStatus.OK
+        transfer(self._layout.get_path(file_index), block * BLOCK_SIZE, batch.buffer.data, begin)
+        on_complete(indexes)
+
+    def close(self):
+        self._client.close()
+
+
+class TimedTarget(Target):
+    options_type = TimedOptions
+
+    @classmethod
+    def get_contract(cls, scenario):
+        return Contract(heal_window=0.5, replica_count=1)
+
+    @classmethod
+    def get_server_names(cls, scenario):
+        return ["directory"]
+
+    @property
+    def _root(self):
+        return Path(get_options(self.context.spec.scenario).root)
+
+    async def create_files(self):
+        layout = self.context.spec.layout
+        (self._root / layout.directory).mkdir(exist_ok=True)
+        for file_index in range(layout.file_count + 1):
+            with (self._root / layout.get_path(file_index)).open("ab") as stream:
+                stream.truncate(layout.file_size)
+
+    async def get_placement(self):
+        return Placement([[0]], self.context.spec.layout.file_blocks, 1, np.zeros(1, np.int64))
+
+    async def open_session(self, client_index, session_id):
+        spec = self.context.spec
+        session_type = ThreadedSession if get_options(spec.scenario).uses_threads else InlineSession
+        return session_type(TimedClient(spec.scenario, session_id), spec.layout)
+
+    def open_replica(self, server_index):
+        return DirectoryReplicaReader(self._root)
+
+
+@dataclass(frozen=True)
+class RecordedCall:
+    writer: int
+    is_write: bool
+    file_index: int
+    block: int
+    begin: float
+    stamp: int
+    end: float  # infinite if the process was killed during the call
+
+    @property
+    def location(self):
+        return self.file_index, self.block
+
+
+def _index_writes(calls):
+    writes = defaultdict(dict)
+    for call in calls:
+        if call.is_write:
+            writes[call.location][call.stamp] = call
+    return writes
+
+
+def find_illegal_reads(calls):
+    """Return the reads of corrupt bytes, or of a version that was overwritten before they began."""
+    writes = _index_writes(calls)
+
+    def is_illegal(read):
+        versions = writes[read.location]
+        end = versions[read.stamp].end if read.stamp in versions else -math.inf  # the prefill
+        is_stale = any(end < other.begin and other.end < read.begin for other in versions.values())
+        return is_stale or read.stamp in (CORRUPT, 0)
+
+    return [
+        call for call in calls if not call.is_write and call.end < math.inf and is_illegal(call)
+    ]
+
+
+def find_contradicted_writes(calls):
+    """Return the writes after which a read returned a write that overlapped them.
+
+    That read is legal by itself, and fixes the order of the two. If it was stale, the history
+    becomes illegal only when the other write is seen again.
+    """
+    writes = _index_writes(calls)
+    return [
+        other
+        for read in calls
+        if not read.is_write and (write := writes[read.location].get(read.stamp))
+        for other in writes[read.location].values()
+        if other != write and other.begin < write.end and write.begin < other.end < read.begin
+    ]
+
+
+class TimedRun(Run):
+    def __init__(self, parent_directory, **options):
+        plugin = parent_directory / "plugins" / "timed-1.dist-info"
+        plugin.mkdir(parents=True)
+        (plugin / "METADATA").write_text("Name: timed\nVersion: 1\n")
+        entry_point = f"timed = {__name__}:TimedTarget"
+        (plugin / "entry_points.txt").write_text(f"[stamphunt.adapters]\n{entry_point}\n")
+        self.store_root = parent_directory / "store"
+        self.store_root.mkdir()
+        self._target = {"adapter": "timed", "root": str(self.store_root), **options}
+        python_path = f"{plugin.parent}:{Path(__file__).parents[2]}"
+        super().__init__(parent_directory, environment=os.environ | {"PYTHONPATH": python_path})
+
+    def start_scenario(self, settings, *arguments):
+        path = self.directory.with_suffix(".toml")
+        settings = merge_settings(SETTINGS | {"target": self._target}, settings)
+        path.write_text(format_scenario(settings))
+        return self.start(path, *arguments)
+
+    def read_calls(self):
+        calls = (
+            RecordedCall(int(path.stem), *fields)
+            for path in self.store_root.glob("*.calls")
+            for fields in _CALL.iter_unpack(path.read_bytes())
+            if any(fields)
+        )
+        return list(calls)
+
+    def read_reported_contents(self):
+        """Return (file index, block, stamp or CORRUPT) of each finding."""
+        return {
+            (*split_address(finding["address"]), max(finding["content"], CORRUPT))
+            for finding in self.read_findings()
+        }
+
+    def read_write_outcomes(self):
+        """Return the types of the exported events of each write, by stamp."""
+        result = run_command("export", self.directory)
+        assert result.returncode == 0, result.stderr
+        outcomes = defaultdict(set)
+        for event in map(json.loads, result.stdout.splitlines()):
+            if event["f"] == "write":
+                outcomes[event["process"]].add(event["type"])
+        return outcomes
