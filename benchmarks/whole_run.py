@@ -1,6 +1,6 @@
 """Whole runs on the standard mix: `python -m benchmarks.whole_run [CASE]... [--json]`.
 
-A run that does not end with `pass` fails the benchmark. `failover-partition` needs root and nft.
+A run that does not end with `pass` fails the benchmark. Partitions need root and nft.
 """
 
 import argparse
@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from functools import reduce
 from pathlib import Path
 
-from benchmarks.support.scenarios import STANDARD_MIX, merge_settings, run_scenario
+from benchmarks.support.scenarios import STANDARD_MIX, merge_settings, read_json_lines, run_scenario
 
 CORE_COUNT = len(os.sched_getaffinity(0))
 KILLS = [{"at": "2s", "every": "5s", "action": "kill", "duration": "2s"}]
@@ -32,15 +32,22 @@ CASES = {
         "target": {"adapter": "memory"},
         "workload": {"block_writes_per_second": 20_000, "client_count": 8},
     },
+    # Many slow clients, as in a release qualification. Their processes need about 40 GiB.
+    "slow-clients": {
+        "target": {"adapter": "memory"},
+        "workload": {"block_writes_per_second": 20_000, "client_count": 5000, "host_count": 200},
+    },
     # The reference store with fsync, under kills.
     "reference": {
         "workload": {"block_writes_per_second": 22_000, "client_count": 8},
         "faults": KILLS,
     },
 }
-for action in ("kill", "pause", "partition"):
+for action in ("kill", "pause", "partition", "slow_disk"):
     fault = {"at": "3s", "every": "6s", "action": action, "role": "checker", "duration": "3s"}
-    CASES[f"failover-{action}"] = CASES["peak"] | {"faults": [fault]}
+    CASES[f"rated-{action}"] = CASES["rated"] | {"faults": [fault]}
+    if action != "slow_disk":
+        CASES[f"failover-{action}"] = CASES["peak"] | {"faults": [fault]}
 
 
 @contextmanager
@@ -59,6 +66,8 @@ def prepare_run(*overrides):
 def measure_case(name, duration, overrides):
     with prepare_run(CASES[name], {"duration": duration}, overrides) as (settings, directory):
         verdict = run_scenario(settings, directory)
+        # The first samples include time before the load.
+        samples = read_json_lines(directory / "samples.jsonl")[2:]
     if verdict["verdict"] != "pass":
         raise SystemExit(f"{name}: {verdict['verdict']}: {verdict['reasons']}")
     counts, timings = verdict["counts"], verdict["timings"]
@@ -66,6 +75,9 @@ def measure_case(name, duration, overrides):
     return {
         "case": name,
         "block_writes_per_second": round(write_count / timings["load_seconds"]),
+        "lowest_sample_block_writes_per_second": min(
+            (s["block_writes_per_second"] for s in samples), default=0
+        ),
         "block_reads_per_second": round(counts["block_reads_judged"] / timings["load_seconds"]),
         "block_writes_per_checker_cpu_second": round(write_count / timings["checker_cpu_seconds"]),
         "block_reads_abandoned": counts["block_reads_abandoned"],

@@ -1,5 +1,7 @@
 """Defects that last less than a journal commit, compared with the true times of every call."""
 
+from collections import defaultdict
+
 import pytest
 
 from tests.support.timed_store import TimedRun, find_contradicted_writes, find_illegal_reads
@@ -7,6 +9,25 @@ from tests.support.timed_store import TimedRun, find_contradicted_writes, find_i
 
 def list_contents(reads):
     return [(*read.location, read.stamp) for read in reads]
+
+
+def assert_stale_reads_are_reported(calls, reported):
+    """The calls of one client's probe are ordered for certain. For other calls, a process that is
+    descheduled between the store's timestamp and the checker's can hide the order.
+    """
+    stale_reads, calls_by_block = find_illegal_reads(calls), defaultdict(list)
+    for call in sorted(calls, key=lambda call: call.begin):
+        calls_by_block[call.location].append((call.writer, call.is_write))
+    missed = [read for read in stale_reads if (*read.location, read.stamp) not in reported]
+    probe_reads = {
+        read
+        for read in stale_reads
+        if calls_by_block[read.location] == [(read.writer, kind) for kind in (True, True, False)]
+    }
+    print(f"{len(missed)} of {len(stale_reads)} stale reads were not reported")
+    assert len(probe_reads) >= 20
+    assert probe_reads.isdisjoint(missed)
+    assert len(missed) <= 0.03 * len(stale_reads)
 
 
 def run_with_defect(directory, settings, **options):
@@ -18,25 +39,24 @@ def run_with_defect(directory, settings, **options):
 # Two thread switches can take longer than the shortest window, so no read would be stale.
 @pytest.mark.parametrize(("window", "uses_threads"), [(0.0002, False), (0.002, True), (0.1, True)])
 def test_stale_reads_are_reported_and_legal_reads_are_not(tmp_path, window, uses_threads):
-    settings = {"workload": {"probe_fraction": 0.25}}
+    settings = {"workload": {"probe_fraction": 0.25, "file_size": "16MiB"}}
     calls, reported = run_with_defect(
         tmp_path, settings, defect="stale_read", window_seconds=window, uses_threads=uses_threads
     )
-    stale = list_contents(find_illegal_reads(calls))
-    reported_count = sum(content in reported for content in stale)
-    print(f"{reported_count} of {len(stale)} stale reads were reported")
-    assert len(stale) >= 100
-    assert reported_count >= 0.99 * len(stale)
-    assert reported <= {*stale, *list_contents(find_contradicted_writes(calls))}
+    assert_stale_reads_are_reported(calls, reported)
+    assert reported <= set(
+        list_contents(find_illegal_reads(calls) + find_contradicted_writes(calls))
+    )
 
 
 def test_dropped_second_write_is_reported(tmp_path):
     calls, reported = run_with_defect(
-        tmp_path, {}, defect="dropped_overwrite", window_seconds=0.002
+        tmp_path,
+        {"workload": {"file_size": "16MiB"}},
+        defect="dropped_overwrite",
+        window_seconds=0.002,
     )
-    stale = list_contents(find_illegal_reads(calls))
-    assert len(stale) >= 20
-    assert sum(content in reported for content in stale) >= 0.99 * len(stale)
+    assert_stale_reads_are_reported(calls, reported)
 
 
 @pytest.mark.parametrize("defect", ["late_zeros", "late_corruption"])

@@ -26,7 +26,6 @@ from stamphunt.model.scenario import KIB, CheckerSettings, Contract, Scenario, W
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.targets.protocol import BlockStatus
 from stamphunt.targets.spot_reader import SpotReader
-from stamphunt.transport.method import RpcError
 from stamphunt.workload import warmup
 from stamphunt.workload.client import run_client
 from stamphunt.workload.controller import LoadController
@@ -233,8 +232,6 @@ class LoadHarness:
         assert not call.is_write or call.get_blocks() <= self.journal.intended_blocks
 
     async def _query_placement(self):
-        if self.placement is None:
-            raise RpcError("the store does not answer")
         return self.placement
 
     async def drain(self):

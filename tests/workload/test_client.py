@@ -21,6 +21,7 @@ from stamphunt.targets.protocol import BlockStatus
 from stamphunt.workload import control_link, relay
 from tests.support.workload import (
     FENCING_CONTRACT,
+    PLACEMENT,
     Call,
     assert_history_is_complete,
     get_call_blocks,
@@ -202,6 +203,17 @@ async def test_errors_count_only_outside_faults(tmp_path):
     counts = [expected[key] for key in [(0, True), (2, True), (0, False), (2, False)]]
     assert all(counts)
     assert list(structs.astuple(harness.controller.outcomes_outside_faults)) == counts
+
+
+async def test_relays_follow_a_changed_placement(tmp_path):
+    async with run_load(tmp_path) as harness:
+        event = harness.timeline.begin_fault(9)  # a server that has no data yet
+        await harness.wait_for_calls(200)
+        assert harness.controller.get_fault_block_writes(event.id) == 0
+        harness.placement = structs.replace(PLACEMENT, replica_sets=[[0, 1, 2], [3, 4, 9]])
+        await harness.wait_until(lambda: harness.controller.get_fault_block_writes(event.id))
+        await harness.drain()
+    assert_history_is_complete(harness)
 
 
 async def test_outcomes_are_per_block_and_only_unknown_blocks_are_fenced(tmp_path):

@@ -25,7 +25,7 @@ class PlacementTracker:
         self._query_placement = query_placement
         self._get_time = get_time
         # Every query between these run seconds returned `placement`.
-        self._valid_since = self._valid_until = get_time()
+        self._valid_since, self._valid_until = get_time(), -math.inf
 
     async def run(self) -> None:
         interval = _MIN_INTERVAL_SECONDS

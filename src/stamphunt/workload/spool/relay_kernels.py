@@ -187,7 +187,7 @@ def scan_slots(
         if not is_new or _is_free(spool, slot, state):
             continue
         step, started_at = layout.get_step(state), spool.started_at[slot]
-        # If the state has changed, the call has its outcome, and `started_at` may be the next one's.
+        # After a change of state the call has its outcome, and `started_at` may be the next one's.
         if status == layout.STARTED and (
             started_at >= times.watermark or load_word(get_pointer(spool.states, slot)) != state
         ):
