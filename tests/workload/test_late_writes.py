@@ -13,6 +13,7 @@ from tests.support.nodes import create_spec, wait_until
 from tests.support.workload import PLACEMENT, ScriptedTimeline
 
 MOVED = structs.replace(PLACEMENT, replica_sets=[[0, 1, 3], [2, 4, 5]])
+DEGRADED = structs.replace(PLACEMENT, replica_sets=[[0, 1], [3, 5]])
 INEXACT = structs.replace(PLACEMENT, is_exact=False)
 
 
@@ -24,8 +25,9 @@ INEXACT = structs.replace(PLACEMENT, is_exact=False)
         ([PLACEMENT, RpcError("no answer"), PLACEMENT], False),
         ([PLACEMENT], False),
         ([INEXACT, INEXACT], False),
+        ([DEGRADED, DEGRADED], False),
     ],
-    ids=["unchanged", "moved", "failed-query", "hung-query", "inexact"],
+    ids=["unchanged", "moved", "failed-query", "hung-query", "inexact", "server-omitted"],
 )
 async def test_fault_elsewhere_is_ignored_only_if_nothing_moved(monkeypatch, replies, is_fenced):
     async def query_placement():
@@ -44,7 +46,7 @@ async def test_fault_elsewhere_is_ignored_only_if_nothing_moved(monkeypatch, rep
     monkeypatch.setattr(placement_tracker, "_MIN_INTERVAL_SECONDS", 0.001)
     timeline, remaining = ScriptedTimeline(create_spec([])), replies[1:]
     monkeypatch.setattr(timeline, "get_time", lambda: timeline.skipped_seconds)
-    tracker = placement_tracker.PlacementTracker(replies[0], query_placement, timeline.get_time)
+    tracker = placement_tracker.PlacementTracker(replies[0], 3, query_placement, timeline.get_time)
     windows, returned_at = LateWriteWindows(1.0, timeline, tracker), timeline.get_time()
     event = timeline.begin_fault(4)
     timeline.skipped_seconds += 0.1

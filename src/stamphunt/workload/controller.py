@@ -58,7 +58,9 @@ class LoadController:
         self._phases = sorted(self._workload.phases, key=lambda phase: phase.at)
         self._faults = faults
         self._placement = placement  # that of `_control`
-        self._placements = PlacementTracker(placement, query_placement, faults.get_time)
+        self._placements = PlacementTracker(
+            placement, context.spec.contract.replica_count, query_placement, faults.get_time
+        )
         self._policy = FaultPolicy(context.spec, placement, faults)
         window = context.spec.contract.late_write_window or 0.0
         self._late_writes = LateWriteWindows(window, faults, self._placements)

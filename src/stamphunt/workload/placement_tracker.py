@@ -17,11 +17,13 @@ class PlacementTracker:
     def __init__(
         self,
         placement: Placement,
+        replica_count: int,
         query_placement: Callable[[], Awaitable[Placement]],
         get_time: Callable[[], float],
     ) -> None:
         """`query_placement` returns the same object for as long as nothing has moved."""
         self.placement = placement
+        self._replica_count = max(replica_count, 1)
         self._query_placement = query_placement
         self._get_time = get_time
         # Every query between these run seconds returned `placement`.
@@ -55,4 +57,6 @@ class PlacementTracker:
             return None
         set_indexes = placement.get_set_indexes(np.arange(address, address + block_count))
         replica_sets = [placement.replica_sets[index] for index in set(set_indexes.tolist())]
-        return set().union(*replica_sets) if all(replica_sets) else None
+        # Some stores omit a server from its sets while it is down.
+        is_complete = min(map(len, replica_sets)) >= self._replica_count
+        return set().union(*replica_sets) if is_complete else None

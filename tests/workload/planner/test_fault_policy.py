@@ -45,8 +45,16 @@ def test_steering_and_excused_errors_follow_the_placement():
     policy.set_placement(structs.replace(PLACEMENT, replica_sets=[[5, 4, 3], [0, 1, 9]]))
     steering = policy.compute_steering([])
     assert (steering.sets, steering.full_sets) == ({0: zones}, [0])
+    assert policy.compute_fault_state().excused_sets == [0, 1]  # calls from before the move
+    timeline.skipped_seconds += 10
     assert policy.compute_fault_state().excused_sets == [0]
+    policy.set_placement(structs.replace(PLACEMENT, replica_sets=[[0, 1, 2], [3, 5]]))
+    timeline.skipped_seconds += 10
+    assert (
+        policy.compute_fault_state().excused_sets == [1] == list(policy.compute_steering([]).sets)
+    )
     policy.set_placement(structs.replace(PLACEMENT, is_exact=False))
+    timeline.skipped_seconds += 10
     assert policy.compute_fault_state().excused_sets == [0, 1]
     timeline.end_fault(timeline.events[0])
     timeline.skipped_seconds += 10

@@ -10,6 +10,8 @@ from stamphunt.model.fault_event import FaultEvent
 from stamphunt.model.placement import Placement
 from stamphunt.model.run import RunSpec
 from stamphunt.model.timeline import FaultView
+from stamphunt.targets.extents import ExtentTarget
+from stamphunt.targets.registry import load_adapter
 from stamphunt.workload.messages import (
     FaultInterval,
     FaultState,
@@ -46,17 +48,22 @@ class FaultPolicy:
     def __init__(self, spec: RunSpec, placement: Placement, faults: FaultView) -> None:
         self._seed = spec.scenario.seed
         self._operation_timeout = spec.scenario.workload.operation_timeout
+        self._replica_count = spec.contract.replica_count
+        # Such a store may keep its own metadata on any server, and then blocks all files with it.
+        self._has_shared_metadata = issubclass(
+            load_adapter(spec.scenario.target.adapter), ExtentTarget
+        )
         self._faults = faults
         self._steered_sets: dict[frozenset[int], tuple[_Period, SetSteering]] = {}
         self._recent_events: dict[str, FaultEvent] = {}  # those that may still cause errors
         self._revision = 0
         self.set_placement(placement)
+        self._moved_seconds = -math.inf
 
     def set_placement(self, placement: Placement) -> None:
-        self._placement = placement
+        self._placement, self._moved_seconds = placement, self._faults.get_time()
         self._keys = list(map(frozenset, placement.replica_sets))
-        # A set without known servers may be on any server.
-        self._opaque_sets = [index for index, servers in enumerate(self._keys) if not servers]
+        self._opaque_sets = [i for i, key in enumerate(self._keys) if not self._get_servers(key)]
         self._sets_by_server: defaultdict[int, list[int]] = defaultdict(list)
         for set_index, servers in enumerate(self._keys):
             for server in servers:
@@ -85,20 +92,26 @@ class FaultPolicy:
         counted_since = now - self._operation_timeout - _REPORT_DELAY_SECONDS
         servers = {event.index for event in events if event.role == "server"}
         deadlines = {server: health.get_heal_deadline([server]) for server in sorted(servers)}
+        # A call that fails now may have been issued before its block moved off a faulty server.
+        affects_all = servers and (self._has_shared_metadata or self._moved_seconds > counted_since)
         return FaultState(
             intervals={
                 event.id: FaultInterval(set_indexes, event.begin_seconds, _get_end(event))
                 for event in events
                 if _get_end(event) > counted_since and (set_indexes := self._get_sets(event))
             },
-            excused_sets=self._merge_sets(events),
+            excused_sets=list(range(len(self._keys))) if affects_all else self._merge_sets(events),
             excused_hosts=sorted({event.index for event in events if event.role == "client"}),
             faulty_servers=[server for server, end in deadlines.items() if end == math.inf],
             healing_servers=[server for server, end in deadlines.items() if now < end < math.inf],
         )
 
+    def _get_servers(self, key: frozenset[int]) -> frozenset[int] | None:
+        """Return None for any server: some stores omit a server from its sets while it is down."""
+        return key if len(key) >= max(self._replica_count, 1) else None
+
     def _get_period(self, key: frozenset[int], now: float) -> _Period | None:
-        health, servers = self._faults.health, key or None
+        health, servers = self._faults.health, self._get_servers(key)
         end = health.get_last_fault_end(servers)
         if end <= health.get_audit_time(key):
             return None
@@ -110,14 +123,14 @@ class FaultPolicy:
         if now < end + window:
             zone_count = sum(now > end + window * share for share in _HEAL_ZONE_FRACTIONS)
             return _Period(begin, RecoveryStage.HEALING, zone_count)
-        awaits_audit = key and now < end + get_steering_limit(window)
+        awaits_audit = servers and now < end + get_steering_limit(window)
         return _Period(begin, RecoveryStage.HEALED) if awaits_audit else None
 
     def _advance_steering(
         self, key: frozenset[int], period: _Period, previous: tuple[_Period, SetSteering] | None
     ) -> SetSteering:
         if previous is None:
-            (event,) = self._faults.health.get_last_events(key or None, 1)
+            (event,) = self._faults.health.get_last_events(self._get_servers(key), 1)
             salt = random.Random(f"{self._seed}/{event.id}").getrandbits(62) | 1
             return SetSteering(period.stage, salt, 0)
         previous_period, steering = previous
