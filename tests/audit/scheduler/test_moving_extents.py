@@ -308,3 +308,21 @@ async def test_move_away_and_back_between_two_queries_causes_no_finding(tmp_path
         cluster.store.before_query = move_back_after_second_read
         assert_complete(await cluster.run_final())
     assert (path.exists(), cluster.ledger.count) == (True, 0)
+
+
+async def test_thousands_of_files_with_more_extents_than_are_tracked(tmp_path):
+    options = {"file_count": 3000, "file_blocks": 1024, "prefill_fraction": 0}
+    async with start_cluster(tmp_path, **options, **CHUNKS) as cluster:
+        addresses = [make_address(index, index % 1024) for index in range(99, 3000, 100)]
+        await asyncio.gather(*map(cluster.write, addresses))
+        damaged = [(item, cluster.store.get_servers(item)[1]) for item in addresses[-2:]]
+        cluster.store.write_bytes(*reversed(damaged[0]), b"x")
+        rounds = cluster.start_task(cluster.auditor.run_rounds())
+        await wait_until(lambda: cluster.ledger.count)
+        rounds.cancel()
+        cluster.store.write_bytes(*reversed(damaged[1]), b"x")
+        assert_complete(progress := await cluster.run_final())
+    assert progress.replica_blocks_verified == 3 * len(addresses)
+    assert cluster.list_findings() == [
+        ("corrupt_block", item, [server]) for item, server in damaged
+    ]
