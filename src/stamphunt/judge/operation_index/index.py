@@ -212,3 +212,4 @@ class OperationIndex(FailureGuard):
         file = self._store.add_bytes(encode_run(entries))
         self.files.append(RangeFile(file, self._start, self._end, len(entries)))
         self._entry_count, self._piece_ends = 0, [0]
+        self._buffer = np.empty_like(self._buffer)  # frees the pages that were touched
