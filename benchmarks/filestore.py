@@ -1,6 +1,7 @@
 """The reference store without the checker: `python -m benchmarks.filestore [--json]`.
 
-Measures failover, heal and idle cost. `benchmarks.whole_run reference` measures its throughput.
+Measures failover, heal, idle cost, and the CPU time per request at the light load that each of 400
+servers has. `benchmarks.whole_run reference` measures its throughput.
 """
 
 import argparse
@@ -11,6 +12,7 @@ import statistics
 import tempfile
 import time
 from pathlib import Path
+from random import Random
 
 import psutil
 import uvloop
@@ -21,6 +23,8 @@ from tests.support.nodes import wait_until
 
 FILE_SIZE = 128 * MIB
 IDLE_SECONDS = 10
+LOAD_SECONDS = 10
+WRITES_PER_SERVER_SECOND = 50
 
 
 def measure_sync_seconds(directory, size):
@@ -89,14 +93,59 @@ async def measure_idle_cost(directory, server_count):
         }
 
 
+async def measure_request_cost(directory, server_count=10):
+    """Single-block writes, half of them to new blocks, each with one later read."""
+    async with StoreCluster(
+        directory, server_count=server_count, file_size=1 << 40, chunk_size=MIB
+    ) as cluster:
+        processes = {name: psutil.Process(item.pid) for name, item in cluster.processes.items()}
+        client_count = 4 * server_count
+        request_rate = 2 * WRITES_PER_SERVER_SECOND * server_count / client_count
+
+        def get_cpu_seconds(kind):
+            return sum(sum(p.cpu_times()[:2]) for name, p in processes.items() if kind in name)
+
+        async def run_client(index):
+            session, random = await cluster.target.open_session(index, 2 + index), Random(index)
+            addresses = []
+            while time.monotonic() < end_time:
+                address = random.randrange(cluster.layout.file_blocks // client_count)
+                address = address * client_count + index
+                if addresses and random.random() < 0.5:
+                    address = random.choice(addresses)
+                addresses.append(address)
+                data = random.randbytes(cluster.layout.block_size)
+                await asyncio.sleep(random.expovariate(request_rate))
+                await cluster.write_until_acknowledged(session, address, data)
+                await asyncio.sleep(random.expovariate(request_rate))
+                assert await cluster.read_until_successful(session, address, 1) == data
+            return len(addresses)
+
+        await asyncio.sleep(1)
+        before = {kind: get_cpu_seconds(kind) for kind in ("server", "gateway")}
+        end_time = time.monotonic() + LOAD_SECONDS
+        write_count = sum(await asyncio.gather(*map(run_client, range(client_count))))
+        return {
+            f"{kind}_cpu_ms_per_write_and_read": 1e3 * (get_cpu_seconds(kind) - cpu) / write_count
+            for kind, cpu in before.items()
+        }
+
+
 def main():
+    measurements = {
+        "recovery": measure_recovery,
+        "idle": lambda directory: measure_idle_cost(directory, arguments.server_count),
+        "requests": measure_request_cost,
+    }
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--only", choices=measurements)
     parser.add_argument("--server-count", type=int, default=400, help="for the idle cost")
     parser.add_argument("--json", action="store_true")
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory() as first, tempfile.TemporaryDirectory() as second:
-        results = uvloop.run(measure_recovery(Path(first)))
-        results |= uvloop.run(measure_idle_cost(Path(second), arguments.server_count))
+    results = {}
+    for name in [arguments.only] if arguments.only else measurements:
+        with tempfile.TemporaryDirectory() as directory:
+            results |= uvloop.run(measurements[name](Path(directory)))
     lines = (f"{key:40} {value:.3g}" for key, value in results.items())
     print(json.dumps(results) if arguments.json else "\n".join(lines))
 
