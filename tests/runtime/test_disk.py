@@ -130,13 +130,24 @@ def test_sync_waits_until_its_delay_ends(tmp_path):
     thread.join()
 
 
+def test_undo_log_of_a_deleted_file_ends_with_the_sync_of_its_directory(tmp_path):
+    disk = Disk(tmp_path, volatile=True)
+    file = disk.open_file(tmp_path / "a", create=True)
+    file.write(0, NEW)
+    file.close()
+    disk.remove_file(tmp_path / "a")
+    disk.sync_directory(tmp_path)
+    assert not any(path.is_file() for path in tmp_path.rglob("*"))
+
+
 def test_failed_sector_is_unreadable_until_it_is_written(tmp_path):
     disk = Disk(tmp_path)
     file = create_synced_file(disk, tmp_path / "data", OLD * 3)
     fail_range(tmp_path / "data", 600, 1)
-    assert file.read(0, 512) == file.read(1024, 512) == OLD
+    assert file.read_sectors(0, 512) == file.read_sectors(1024, 512) == OLD
     with pytest.raises(OSError) as error:
-        file.read(0, 1024)
+        file.read_sectors(0, 1024)
     assert error.value.errno == errno.EIO
+    assert len(file.read(0, 1024)) == 1024
     file.write(512, NEW)
-    assert file.read(0, 2048) == OLD + NEW + OLD
+    assert file.read_sectors(0, 2048) == OLD + NEW + OLD

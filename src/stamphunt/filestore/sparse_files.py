@@ -37,7 +37,7 @@ class SparseFiles:
                 self._disk.sync_directory(path)
 
     def read_range(self, number: int, offset: int, length: int) -> bytes:
-        data = self._get_file(number).read(offset, length)
+        data = self._get_file(number).read_sectors(offset, length)
         if len(data) < length:
             path = str(self._get_path(number))
             raise OSError(errno.EIO, f"the file ends before offset {offset + length}", path)

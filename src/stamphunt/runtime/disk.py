@@ -3,7 +3,7 @@
 * Quota: while the file QUOTA_FILE exists in the data directory, the node's quota is the space that
   it already uses. Creating a file, or allocating a range that has a hole, raises ENOSPC.
 * Delay: each sync first waits for the seconds in the file SYNC_DELAY_FILE.
-* Failed sectors: a read of a sector that is filled with FAILED_SECTOR_MARKER raises EIO.
+* Failed sectors: `File.read_sectors` raises EIO for a sector filled with FAILED_SECTOR_MARKER.
 * Power loss: a volatile disk records how to undo each change until the change is synced. All
   changes of its files and of their directories must go through `Disk` and `File`.
 
@@ -62,7 +62,14 @@ class File:
 
     def read(self, offset: int, length: int) -> bytes:
         """Return fewer than `length` bytes only at the end of the file."""
-        data = os.pread(self.descriptor, length, offset)
+        return os.pread(self.descriptor, length, offset)
+
+    def read_sectors(self, offset: int, length: int) -> bytes:
+        """Like `read`, but raise EIO for a failed sector.
+
+        Not for the journal, whose records may quote the content of such a sector as evidence.
+        """
+        data = self.read(offset, length)
         if FAILED_SECTOR_MARKER in data:
             raise OSError(errno.EIO, f"a sector in {length} bytes at offset {offset} has failed")
         return data

@@ -58,7 +58,7 @@ def clear_disk_faults(directory: Path) -> None:
 
 
 def fail_range(path: Path, offset: int, length: int) -> None:
-    """Destroy the sectors of a range. `File.read` fails on each one until it is written again."""
+    """Destroy the sectors of a range. `File.read_sectors` fails until they are written again."""
     start = offset - offset % SECTOR_SIZE
     sector_count = -(-(offset + length - start) // SECTOR_SIZE)
     content = FAILED_SECTOR_MARKER * (sector_count * SECTOR_SIZE // len(FAILED_SECTOR_MARKER))
