@@ -156,3 +156,22 @@ async def test_data_and_fences_survive_the_replacement_of_every_server(tmp_path)
         assert cluster.read_replicas(0) == [OLD] * 3
         with cluster.stop(f"server-{await target.get_primary([3, 4, 5])}"):
             assert await target.is_healed([3, 4, 5]) is False
+
+
+@pytest.mark.parametrize("reachable_peer", ["server-1", "server-2", None])
+async def test_deposed_primary_serves_no_stale_read(tmp_path, reachable_peer):
+    async with StoreCluster(tmp_path, use_proxies=True) as cluster:
+        reader = await cluster.target.open_session(0, 2)
+        writer = await cluster.target.open_session(1, 3)
+
+        async def is_served_by_first_server():
+            return (await cluster.execute(reader, 0, 1)).served_by[0] == 0
+
+        await wait_until(is_served_by_first_server)
+        await cluster.write_until_acknowledged(writer, 0, OLD)
+        peers = {"server-1", "server-2"}
+        links = [(peer, "server-0") for peer in (*peers, "gateway-1")]
+        links += [("server-0", peer) for peer in peers - {reachable_peer}]
+        with cluster.stall(links):
+            await cluster.write_until_acknowledged(writer, 0, NEW)
+            assert await cluster.read_until_successful(reader, 0, 1) == NEW

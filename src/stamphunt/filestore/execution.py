@@ -6,6 +6,7 @@ primary is serving, because such a primary first seals one of these replicas. So
 of a serving primary, the in-sync replicas are identical and hold only committed data.
 """
 
+import math
 import time
 
 from stamphunt.filestore.messages import Extent, Status
@@ -55,7 +56,11 @@ class RoundExecutor:
         if is_repair_due and not await self._repair_blocks():
             return
         if self._replicas.can_serve:
-            await self._execute_operations(*queue.take_operations())
+            reads, *others = queue.take_operations()
+            if any(others) or not reads or self._bugs.get_due_time(0.0) < math.inf:
+                await self._execute_operations(reads, *others)
+            elif await self._execute_reads(reads) and await self._replicator.confirm_epoch():
+                _confirm_reads(reads)
             queue.reply_to_taken()
         else:
             await self._replicator.replicate_change([], {}, [])
@@ -88,8 +93,7 @@ class RoundExecutor:
             return
         committed_at = time.monotonic()
         self._bugs.finish_round(new_fences, committed_at)
-        for read in reads:
-            read.result.status = Status.OK if read.result.data else Status.UNKNOWN
+        _confirm_reads(reads)
         for write in writes:
             write.result.status, write.result.committed_at = Status.OK, committed_at
         for fence in fences:
@@ -161,6 +165,11 @@ class RoundExecutor:
                 write.result.status = Status.REFUSED
                 self._bugs.observe_refusal(write.operation, servers)
         return True
+
+
+def _confirm_reads(reads: list[QueuedOperation]) -> None:
+    for read in reads:
+        read.result.status = Status.OK if read.result.data else Status.UNKNOWN
 
 
 def _get_extent(write: QueuedOperation) -> Extent:

@@ -11,13 +11,14 @@ from msgspec import structs
 from stamphunt.filestore.failure_detector import query_server, wait_for_event
 from stamphunt.filestore.membership import Membership
 from stamphunt.filestore.messages import (
+    HEARTBEAT_SECONDS,
     PROBE,
     REPORT_DAMAGE,
     Leader,
     LocateRequest,
     SealReply,
 )
-from stamphunt.filestore.primary import HEARTBEAT_SECONDS, Primary
+from stamphunt.filestore.primary import Primary
 from stamphunt.filestore.repair import REPAIR_INTERVAL_SECONDS, sample_damaged_blocks
 from stamphunt.filestore.replica import FollowerReplica
 from stamphunt.filestore.replica_bugs import ReplicaBugs
@@ -148,11 +149,14 @@ class Group:
         return self._describe_replica(leader.epoch)
 
     def get_replica(self, connection: Connection) -> FollowerReplica:
+        self.check_seal(connection)
+        return self._replica
+
+    def check_seal(self, connection: Connection) -> None:
         """Raise RemoteError unless the replica was last sealed through `connection`."""
         if connection is not self._leader_connection:
             raise RemoteError(f"group {self._group_index} is sealed for {self._leader}")
         self._round_time = time.monotonic()
-        return self._replica
 
     async def _load_membership(self) -> Membership:
         membership = await self._server.memberships.load_membership(self._group_index)

@@ -12,6 +12,7 @@ from stamphunt.transport.method import Method
 MAX_PAYLOAD_BYTES = 1 << 20
 # The limit on the bytes that one batch or one round reads.
 MAX_READ_BYTES = 4 << 20
+HEARTBEAT_SECONDS = 2.0  # between the rounds of an idle group
 LAST_SEQUENCE = (1 << 63) - 1
 
 Extent = tuple[int, int]  # first address, block count
@@ -156,6 +157,7 @@ PROBE: Method[int, int] = Method("filestore.probe", int, int)
 REPORT_DAMAGE: Method[BlockList, None] = Method("filestore.report_damage", BlockList, None)
 # Binds the replica to this connection. The methods below fail on any other connection.
 SEAL: Method[SealRequest, SealReply] = Method("filestore.seal", SealRequest, SealReply)
+CONFIRM: Method[int, None] = Method("filestore.confirm", int, None)
 RESERVE: Method[ReserveRequest, ReserveReply] = Method(
     "filestore.reserve", ReserveRequest, ReserveReply
 )

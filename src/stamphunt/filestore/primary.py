@@ -8,6 +8,7 @@ from stamphunt.filestore.execution import RoundExecutor
 from stamphunt.filestore.failure_detector import wait_for_event
 from stamphunt.filestore.membership import Membership
 from stamphunt.filestore.messages import (
+    HEARTBEAT_SECONDS,
     Result,
     StoreOperation,
 )
@@ -19,7 +20,6 @@ from stamphunt.metadata.store import MetadataUnavailableError
 
 logger = logging.getLogger(__name__)
 
-HEARTBEAT_SECONDS = 2.0
 _UNAVAILABLE_WAIT_SECONDS = 0.5  # how long requests queue while the group cannot serve
 _HANDOVER_SECONDS = 1.0
 

@@ -1,11 +1,14 @@
 """The two steps of a round that involve the followers: reserving space, and replicating."""
 
 import logging
+import time
 from collections.abc import Sequence
 from contextlib import suppress
 
 from stamphunt.filestore.follower import Follower
 from stamphunt.filestore.messages import (
+    CONFIRM,
+    HEARTBEAT_SECONDS,
     REPLICATE,
     RESERVE,
     Change,
@@ -43,6 +46,7 @@ class GroupReplicator:
         self._replicas = replicas
         self._bugs = bugs
         self._replica_bugs = replica_bugs
+        self._replicated_at = 0.0
 
     async def reserve_space(
         self, extents: list[Extent], file_bytes: int
@@ -56,6 +60,22 @@ class GroupReplicator:
                 replies[index] = await call
         return replies if len(replies) > len(calls) else None
 
+    async def confirm_epoch(self) -> bool:
+        """Complete a round without changes. Return False if a later primary may be serving.
+
+        That primary would have sealed two of the three servers, so asking one follower suffices.
+        """
+        followers = self._replicas.in_sync_followers
+        is_heartbeat_due = time.monotonic() > self._replicated_at + HEARTBEAT_SECONDS / 2
+        if is_heartbeat_due or len(followers) < len(self._replicas.followers):
+            return await self.replicate_change([], {}, [])
+        try:
+            await followers[0].call(CONFIRM, self._group_index)
+        except RpcError:
+            followers[0].connection.close()
+            return False
+        return True
+
     async def replicate_change(
         self,
         writes: list[Write],
@@ -68,6 +88,7 @@ class GroupReplicator:
         Each replica stores those of `repairs` that differ from its blocks.
         """
         replicas = self._replicas
+        self._replicated_at = time.monotonic()
         trim = Trim.NONE
         if replicas.can_serve:
             trim = Trim.ALL if len(replicas.membership.in_sync) == REPLICA_COUNT else Trim.IN_SYNC

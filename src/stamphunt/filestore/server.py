@@ -82,6 +82,7 @@ class StoreServer:
         register(messages.EXECUTE, lambda batch, _: self._execute_batch(batch))
         register(messages.LOCATE, lambda r, _: get_group(r.group_index).locate_leader(r))
         register(messages.SEAL, lambda r, peer: open_group(r.group_index).seal(r.leader, peer))
+        register(messages.CONFIRM, lambda index, peer: get_group(index).check_seal(peer))
         register(
             messages.RESERVE,
             lambda r, peer: get_group(r.group_index).get_replica(peer).reserve_space(r),

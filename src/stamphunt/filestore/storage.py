@@ -26,6 +26,7 @@ from stamphunt.filestore.tree.file_tree import FileTree
 from stamphunt.filestore.tree.messages import EntryType, FileUpdate
 from stamphunt.filestore.wal import RECORD_OVERHEAD_BYTES, StoreLog
 from stamphunt.model.scenario import MIB, Scenario
+from stamphunt.runtime.commit_runner import CommitRunner
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import File
 
@@ -185,14 +186,14 @@ class Storage:
         return future
 
     async def _run_commits(self) -> None:
-        loop = asyncio.get_running_loop()
+        commit_runner = CommitRunner()
         while True:
             await self._has_queued.wait()
             payloads = self._select_payloads()
             if not payloads:
                 await self._start_segment()
                 payloads = self._select_payloads() or [self._queue[0].payload]
-            await loop.run_in_executor(None, self._wal.append, payloads, self._synced_number)
+            await commit_runner.run_commit(self._wal.append, payloads, self._synced_number)
             self.commit_count += 1
             for _ in payloads:
                 record = self._queue[0]
