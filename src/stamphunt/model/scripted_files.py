@@ -1,0 +1,76 @@
+"""The settings, counts and evidence of scripted files. See `docs/scripted-files.md`."""
+
+from typing import Annotated, Literal, get_args
+
+from msgspec import Meta, Struct
+
+from stamphunt.model.settings import Section
+
+# Every script also creates, reads, syncs and closes files.
+FileOperation = Literal[
+    "append", "write", "truncate", "punch_hole", "rename", "replace", "unlink", "directory"
+]
+FILE_OPERATIONS: tuple[FileOperation, ...] = get_args(FileOperation)
+
+
+class FileSettings(Section, frozen=True, kw_only=True):
+    """The table [workload.files]."""
+
+    steps_per_second: Annotated[float, Meta(gt=0, le=1e6)] = 200
+    # None means all that the adapter supports.
+    operations: Annotated[list[FileOperation], Meta(min_length=1)] | None = None
+
+
+class FileLocation(Struct, frozen=True):
+    """Where the copies of a scripted file are."""
+
+    servers: tuple[int, ...] = ()  # none if the adapter cannot tell
+    # If the copies are extents: the key and the size of the file's first extent.
+    key: str = ""
+    extent_size: int = 0
+
+
+class FileEvidence(Struct, kw_only=True):
+    """What the scripted files contribute to a verdict."""
+
+    steps_acknowledged: dict[str, int] = {}  # by the kind of step
+    steps_failed: int = 0
+    steps_failed_outside_faults: int = 0
+    observations_judged: int = 0
+    observations_failed: int = 0
+    tested_operations: list[FileOperation] = []
+    scripts_audited: int = 0
+    copies_audited: int = 0  # one per name and replica
+    pending_reasons: list[str] = []  # what the audit could not check
+    gaps: list[str] = []  # which records are lost
+
+
+class StepRecord(Struct, kw_only=True, omit_defaults=True):
+    """One step of a script, for people. Numbers start at 1."""
+
+    number: int
+    action: str  # such as "append 700 bytes at 4,096 to 12.a"
+    outcome: Literal["acknowledged", "refused", "unknown", "not_issued"]
+    stamp: str = ""  # of the bytes that it writes
+
+
+class ScriptEvidence(Struct, kw_only=True):
+    """The part of a finding that only a scripted file has."""
+
+    offset: int  # of the wrong byte range, at which `found_bytes` and `expected_bytes` start
+    length: int  # 0 for a wrong name
+    expected_bytes: bytes = b""
+    expected_size: int | None = None  # after the last issued step; None if the name is absent then
+    synced_step: int  # the observation must show this step, or a later one
+    steps: list[StepRecord]
+
+
+class ScriptExplanation(Struct, kw_only=True):
+    """The answer of `stamphunt explain` for a scripted file."""
+
+    file: str
+    host: str
+    outcome: str
+    error: str
+    legal_states: list[str]
+    steps: list[StepRecord]

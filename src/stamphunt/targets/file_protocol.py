@@ -1,0 +1,55 @@
+"""The optional part of the adapter protocol for scripted files. See `docs/scripted-files.md`.
+
+Paths are relative to the store's root. Methods never block the event loop, and raise OSError.
+FileNotFoundError must be the store's own answer. ENOSPC or EDQUOT from `FileHandle.write` says that
+none of that call's bytes were written. After any other error the outcome is unknown.
+"""
+
+from typing import Protocol
+
+
+class FileHandle(Protocol):
+    """A file that is open for writing. Its calls do not overlap."""
+
+    async def write(self, offset: int, data: bytes) -> None:
+        """The bytes may stay in a buffer until `sync`."""
+
+    async def read(self, offset: int, length: int) -> bytes:
+        """Return fewer than `length` bytes only at the end of the file."""
+
+    async def truncate(self, size: int) -> None: ...
+
+    async def punch_hole(self, offset: int, length: int) -> None:
+        """Make the range read as zeros, and keep the size."""
+
+    async def sync(self) -> None:
+        """Make the bytes and the size durable."""
+
+    async def close(self) -> None: ...
+
+
+class FileSession(Protocol):
+    """One client's route to the store. Calls for different scripts overlap."""
+
+    async def create_file(self, path: str) -> FileHandle: ...
+
+    async def open_file(self, path: str) -> FileHandle: ...
+
+    async def read_file(self, path: str, offset: int, length: int) -> bytes:
+        """Open, read and close. Return fewer than `length` bytes only at the end of the file."""
+
+    async def get_size(self, path: str) -> int: ...
+
+    async def list_directory(self, path: str) -> list[str]: ...
+
+    async def rename(self, path: str, new_path: str) -> None:
+        """Move a file or a directory. Replace a file at `new_path` atomically."""
+
+    async def unlink(self, path: str) -> None: ...
+
+    async def make_directory(self, path: str) -> None: ...
+
+    async def remove_directory(self, path: str) -> None: ...
+
+    async def sync_directory(self, path: str) -> None:
+        """Make the names in the directory durable."""
