@@ -34,6 +34,12 @@ _fallocate = ctypes.CDLL(None, use_errno=True).fallocate
 _fallocate.argtypes = ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64
 
 
+def punch_hole(descriptor: int, offset: int, length: int) -> None:
+    """Free the range, which then reads as zeros. The size stays."""
+    if _fallocate(descriptor, _PUNCH_HOLE, offset, length):
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+
+
 class File:
     def __init__(self, disk: "Disk", descriptor: int) -> None:
         self._disk = disk
@@ -56,9 +62,7 @@ class File:
         os.ftruncate(self.descriptor, size)
 
     def punch_hole(self, offset: int, length: int) -> None:
-        """Free the range, which then reads as zeros. The size stays."""
-        if _fallocate(self.descriptor, _PUNCH_HOLE, offset, length):
-            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+        punch_hole(self.descriptor, offset, length)
 
     def read(self, offset: int, length: int) -> bytes:
         """Return fewer than `length` bytes only at the end of the file."""
