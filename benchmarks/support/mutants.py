@@ -1,0 +1,30 @@
+"""Deterministic logic errors, applied to a copy of the reference store's source."""
+
+import os
+import shutil
+import tomllib
+from pathlib import Path
+
+ROOT = Path(__file__).parents[2]
+MUTANTS_DIRECTORY = ROOT / "benchmarks/mutants"
+STORE_DIRECTORY = Path("src/stamphunt/filestore")
+
+
+def load_mutants(group):
+    """Return the mutants of `benchmarks/mutants/<group>.toml` by name."""
+    return tomllib.loads((MUTANTS_DIRECTORY / f"{group}.toml").read_text())
+
+
+def mutate_source(mutant):
+    source = (ROOT / STORE_DIRECTORY / mutant["file"]).read_text()
+    if (count := source.count(mutant["original"])) != 1:
+        raise ValueError(f"{mutant['file']} contains {mutant['original']!r} {count} times")
+    return source.replace(mutant["original"], mutant["replacement"])
+
+
+def create_mutant_environment(mutant, directory):
+    """Copy the source into `directory`, and return the variables that make Python import it."""
+    for name in ("src", "scenarios"):
+        shutil.copytree(ROOT / name, directory / name)  # with the compiled kernels
+    (directory / STORE_DIRECTORY / mutant["file"]).write_text(mutate_source(mutant))
+    return {**os.environ, "PYTHONPATH": str(directory.absolute() / "src")}
