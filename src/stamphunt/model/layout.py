@@ -40,6 +40,15 @@ class Layout(Struct, frozen=True):
     prefill_blocks: int  # blocks [0, prefill_blocks) of every file are prefilled
     region_blocks: int
     shard_count: int
+    script_shard_count: int = 0  # the logs of the scripted files, which follow those of the blocks
+
+    @property
+    def journal_shard_count(self) -> int:
+        return self.shard_count + self.script_shard_count
+
+    @property
+    def script_shards(self) -> range:
+        return range(self.shard_count, self.journal_shard_count)
 
     @property
     def directory(self) -> str:

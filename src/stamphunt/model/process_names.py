@@ -10,6 +10,7 @@ class ProcessKind(StrEnum):
     BULK = "bulk"
     CLIENT = "client"
     COORDINATOR = "coordinator"
+    FILES = "files"
     JOURNAL = "journal"
     JUDGE = "judge"
     METADATA = "metadata"
