@@ -12,6 +12,7 @@ from stamphunt.model.fault_settings import FaultAction as FaultAction
 from stamphunt.model.fault_settings import FaultSettings as FaultSettings
 from stamphunt.model.findings import FindingKind
 from stamphunt.model.roles import Role
+from stamphunt.model.scripted_files import FileSettings
 from stamphunt.model.settings import KIB as KIB
 from stamphunt.model.settings import MIB as MIB
 from stamphunt.model.settings import Duration as Duration
@@ -49,6 +50,9 @@ class ContractSettings(Section, frozen=True, kw_only=True):
     atomic_refusal: bool | None = None
     min_durable_copies: int | None = None
     repairs_corruption: bool | None = None
+    metadata_cache_window: Duration | None = None
+    atomic_append: bool | None = None
+    sync_reports_loss: bool | None = None
 
 
 class AuditSettings(Section, frozen=True, kw_only=True):
@@ -97,6 +101,7 @@ class WorkloadSettings(Section, frozen=True, kw_only=True):
     idle_fraction: Fraction = 0.0  # of each idle_period, in which a host is idle; hosts take turns
     idle_period: Duration = 4.0
     phases: list[Phase] = []
+    files: FileSettings | None = None  # its presence turns scripted files on
 
 
 class Waiver(Section, frozen=True, kw_only=True):
@@ -141,3 +146,7 @@ class Contract(Struct, frozen=True, kw_only=True):
     atomic_refusal: bool = True  # a refused request leaves all of its blocks unchanged
     min_durable_copies: int = 1  # the copies that an acknowledgement promises
     repairs_corruption: bool = False  # the store masks and repairs one damaged copy
+    # The rest concerns scripted files.
+    metadata_cache_window: float = 3.0  # how long clients may cache sizes and names
+    atomic_append: bool = True  # without a fault, no reader gets an append's size before its bytes
+    sync_reports_loss: bool = False  # a sync fails if a fault has lost any step before it
