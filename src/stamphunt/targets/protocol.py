@@ -15,7 +15,9 @@ from stamphunt.model.file_observation import FileObservation
 from stamphunt.model.placement import Placement
 from stamphunt.model.roles import Role
 from stamphunt.model.scenario import Contract, Scenario
+from stamphunt.model.scripted_files import FileLocation, FileOperation
 from stamphunt.runtime.context import NodeContext
+from stamphunt.targets.file_protocol import FileSession
 
 PAGE_SIZE = 4096  # the alignment of direct reads
 
@@ -236,6 +238,22 @@ class Target(ABC):
     async def run_command(self, name: str, server_index: int) -> bool:
         """Carry out one of `get_command_names` on a server. Return whether it took effect."""
         return False
+
+    @classmethod
+    def get_file_operations(cls, scenario: Scenario) -> Sequence[FileOperation]:
+        """Name the operations that scripted files may use. [workload.files] needs at least one."""
+        return ()
+
+    async def open_file_session(self, client_index: int, session_id: int) -> FileSession:
+        """Like `open_session`, for scripted files. Required with `get_file_operations`."""
+        raise NotImplementedError(f"{type(self).__name__} has no open_file_session")
+
+    async def locate_file(self, path: str) -> FileLocation:
+        """Return the servers that hold a scripted file, or would hold it. Runs on a client host.
+
+        Without servers, the file is only read back. Raise OSError if the query fails.
+        """
+        return FileLocation()
 
     @classmethod
     def read_injections(cls, machine_directory: Path) -> bytes:
