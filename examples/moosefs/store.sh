@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Starts a throwaway MooseFS with goal 3, runs a command, and removes the store.
 #
-#   sudo [HDD_FSYNC_BEFORE_CLOSE=1] examples/moosefs/store.sh COMMAND...
+#   sudo [HDD_FSYNC_BEFORE_CLOSE=1] [IO_RETRIES=30] examples/moosefs/store.sh COMMAND...
 #
 # The command sees the mounts /run/store/A and /run/store/B, and /run/store/hooks.toml.
 # Packages: moosefs-master moosefs-chunkserver moosefs-client xfsprogs. See docs/real-stores.md.
@@ -53,7 +53,8 @@ EOF
 
   for mount_point in A B; do
     mfsmount "$WORK/$mount_point" -H "$ADDRESS" -o mfsnice=0,mfsallowoomkiller \
-      -o mfscachemode=DIRECT,mfsattrcacheto=0,mfsdirentrycacheto=0
+      -o mfscachemode=DIRECT,mfsattrcacheto=0,mfsdirentrycacheto=0 \
+      -o "mfsioretries=${IO_RETRIES:-30}"
   done
   mfssetgoal 3 "$WORK/A"
   mfssettrashtime 0 "$WORK/A"

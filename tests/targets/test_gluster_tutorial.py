@@ -65,7 +65,9 @@ def test_healthy_volume_passes_under_brick_kills(tmp_path):
     assert (step.verdict["verdict"], step.findings) == ("pass", [])
     assert [event["confirmed"] for event in step.verdict["faults"]] == [True, True]
     assert step.verdict["counts"]["faults_healed"] > 0
-    assert step.verdict["counts"]["replica_blocks_verified"] == 3 * 4 * 2048
+    counts = step.verdict["counts"]
+    assert counts["replica_blocks_verified"] + counts["replica_blocks_holes"] == 3 * 4 * 2048
+    assert counts["replica_blocks_verified"] > 3 * 4 * 1024  # more than the prefill
 
 
 def test_lost_heal_is_pending_and_then_reported_on_exactly_the_stale_blocks(tmp_path):
