@@ -146,7 +146,7 @@ class LoadController:
     def take_sample(self, seconds: float) -> Sample:
         """Return the load since the previous call. `seconds` is the sample's run time."""
         self._count_offered_blocks()
-        interval, self._interval = self._interval, SampleInterval()
+        interval, self._interval = self._interval, SampleInterval(self._interval)
         return interval.create_sample(seconds)
 
     def get_fault_block_writes(self, event_id: str) -> int:

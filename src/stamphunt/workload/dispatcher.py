@@ -29,8 +29,9 @@ from stamphunt.workload.spool.host import HostSpools, WriterSpool
 from stamphunt.workload.spool.layout import EventArray
 from stamphunt.workload.spool.relay_kernels import ScanTimes
 
-# A request is revised, and its replicas are checked, at least this long before it is due.
-_MIN_REVISION_LEAD_SECONDS = 0.5
+# One scan may replace a request, and the next one announces the replacement to its peer and to the
+# spot checks. That is at least this long before it is due.
+_MIN_REVISION_LEAD_SECONDS = 0.25
 _MIN_HINT_LEAD_SECONDS = 0.03
 # A call that is reported as running begins at the time in its slot. The time in its outcome is
 # later and more exact, so the watermark waits for the outcomes of short calls.
@@ -64,7 +65,7 @@ class Dispatcher:
         self._host_index = host_index
         self._spools = spools
         self._is_regular = spec.contract.consistency == "regular"
-        self._revision_lead = int((_MIN_REVISION_LEAD_SECONDS + interval) * SECOND)
+        self._revision_lead = int((_MIN_REVISION_LEAD_SECONDS + 2 * interval) * SECOND)
         self._hint_lead = int((_MIN_HINT_LEAD_SECONDS + interval) * SECOND)
         self._watermark_delay = int(min(_MAX_WATERMARK_DELAY_SECONDS, interval) * SECOND)
         self._generator = random.Random(f"{spec.scenario.seed}/{host_index}/{start_id}/schedule")

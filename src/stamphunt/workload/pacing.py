@@ -12,6 +12,7 @@ MAX_PLAN_SECONDS = 6.0
 PERMIT_SECONDS = 6.0  # clients stop this long after the last scan that the journal confirmed
 # Older requests are dropped, so that a long stall is not followed by an equally long overload.
 MAX_BACKLOG_SECONDS = 5.0
+MAX_SCAN_INTERVAL_SECONDS = 1.0
 _GROUPS_PER_SECOND = 2000
 
 

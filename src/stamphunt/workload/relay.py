@@ -36,7 +36,7 @@ from stamphunt.workload.messages import (
     PeerRequest,
     RelayControl,
 )
-from stamphunt.workload.pacing import PERMIT_SECONDS
+from stamphunt.workload.pacing import MAX_SCAN_INTERVAL_SECONDS, PERMIT_SECONDS
 from stamphunt.workload.planner.mix import get_spot_check_rate
 from stamphunt.workload.requests import SECOND
 from stamphunt.workload.shipper import AppendRecords, Shipper
@@ -46,7 +46,8 @@ from stamphunt.workload.statistics import RelayStatistics
 
 _SCAN_INTERVAL_SECONDS = 0.25
 _UNTHROTTLED_SCAN_INTERVAL_SECONDS = 0.025
-_MAX_SCAN_INTERVAL_SECONDS = 1.0
+# Of all hosts together. A scan costs one append per shard, however few records it finds.
+_SCANS_PER_SECOND = 40
 _MIN_INTERVAL_SECONDS = 0.02
 # Between scans, relays look for writes to spot-check. These bound that work for the whole run.
 _HOST_POLLS_PER_SECOND = 400
@@ -71,7 +72,9 @@ def _compute_intervals(spec: RunSpec) -> tuple[float, float]:
     workload = spec.scenario.workload
     is_throttled = workload.block_writes_per_second > 0
     interval = _SCAN_INTERVAL_SECONDS if is_throttled else _UNTHROTTLED_SCAN_INTERVAL_SECONDS
-    interval = min(max(interval, spec.scenario.checker.batch_delay), _MAX_SCAN_INTERVAL_SECONDS)
+    if is_throttled:
+        interval = max(interval, workload.host_count / _SCANS_PER_SECOND)
+    interval = min(max(interval, spec.scenario.checker.batch_delay), MAX_SCAN_INTERVAL_SECONDS)
     poll_interval = max(
         workload.host_count / _HOST_POLLS_PER_SECOND,
         workload.client_count / _SPOOL_POLLS_PER_SECOND,
@@ -235,11 +238,14 @@ class Relay:
             self._next_relay.notify(OFFER, (hints, requests))
 
     def _accept_offer(self, hints: list[Hint], requests: list[PeerRequest]) -> None:
-        """The next scan ships the intents: a peer request is due later than that."""
         now = read_raw_time()
         self._dispatcher.hints.add_recent_writes(hints)
         for request in requests:
             self._dispatcher.add_peer_request(request, now)
+        if any(
+            item.delay_seconds < self._scan_interval + _SLOW_JOURNAL_SECONDS for item in requests
+        ):
+            self._ship_intents()
 
     async def _open_connections(self, journal_connects: tuple[Awaitable[None], ...]) -> None:
         """Connect before the load, because a TLS handshake stalls both sides for milliseconds."""

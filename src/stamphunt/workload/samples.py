@@ -15,7 +15,8 @@ _ON_SCHEDULE_FRACTION = 0.9
 class SampleInterval:
     """The load since the last sample."""
 
-    def __init__(self) -> None:
+    def __init__(self, previous: "SampleInterval | None" = None) -> None:
+        self._previous_counts: dict[int, list[LoadCounts]] = previous._counts if previous else {}
         self._started_at = time.monotonic()
         self._offered_blocks = 0.0
         self._was_paused = False
@@ -62,7 +63,9 @@ class SampleInterval:
     def _compute_rate(self, field_name: str) -> float:
         """A host's counts cover whole scans, so they are divided by their own duration."""
         rate = 0.0
-        for items in self._counts.values():
+        for host_index, items in self._counts.items():
+            if not any(counts.seconds for counts in items):  # the sample fell between two scans
+                items = self._previous_counts.get(host_index, [])
             if seconds := sum(counts.seconds for counts in items):
                 rate += sum(getattr(counts, field_name) for counts in items) / seconds
         return round(rate, 1)

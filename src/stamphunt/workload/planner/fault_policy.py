@@ -19,6 +19,7 @@ from stamphunt.workload.messages import (
     SetSteering,
     Steering,
 )
+from stamphunt.workload.pacing import MAX_SCAN_INTERVAL_SECONDS
 from stamphunt.workload.planner.steering import ZONE_COUNT
 
 # Steering ends even without an audit, for example if the audit rounds are switched off.
@@ -27,7 +28,7 @@ _MAX_STEERING_EXTRA_SECONDS = 60.0
 _MAX_FAILOVER_SECONDS = 5.0
 # A heal may take any part of its window, so a new zone opens at each of these fractions of it.
 _HEAL_ZONE_FRACTIONS = (1 / 16, 1 / 4)
-_REPORT_DELAY_SECONDS = 1.0  # from an outcome until its relay has counted it
+_REPORT_DELAY_SECONDS = 1.5 * MAX_SCAN_INTERVAL_SECONDS  # until a relay has counted an outcome
 _STORE_AND_CLIENT_ROLES = ("server", "metadata", "client")
 
 

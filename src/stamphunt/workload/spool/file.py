@@ -20,6 +20,7 @@ from stamphunt.workload.requests import NEVER, REQUEST_DTYPE, SEQUENCE_STRIDE
 from stamphunt.workload.spool import layout
 
 SPOOL_SUFFIX = ".spool"
+PAYLOAD_SUFFIX = ".payload"
 
 _MIN_SLOTS = 128
 _MAX_SLOTS = 1 << 18
@@ -144,4 +145,4 @@ def remove_spool(directory: Path, writer: int) -> None:
 
 def get_payload_path(directory: Path, operation: int, address: int) -> Path:
     """Return the file for the invalid bytes that a read returned for one block."""
-    return directory / f"{operation}-{address}.payload"
+    return directory / f"{operation}-{address}{PAYLOAD_SUFFIX}"

@@ -20,7 +20,13 @@ from stamphunt.workload.requests import (
 )
 from stamphunt.workload.row_buffer import RowBuffer
 from stamphunt.workload.spool import layout, relay_kernels
-from stamphunt.workload.spool.file import SPOOL_SUFFIX, DamagedSpoolError, SpoolFile, remove_spool
+from stamphunt.workload.spool.file import (
+    PAYLOAD_SUFFIX,
+    SPOOL_SUFFIX,
+    DamagedSpoolError,
+    SpoolFile,
+    remove_spool,
+)
 from stamphunt.workload.spool.records import convert_events
 from stamphunt.workload.spool.relay_kernels import ScanTimes
 
@@ -80,6 +86,8 @@ class HostSpools:
 
     def open_existing_spools(self, is_same_boot: bool) -> None:
         """A reboot may have lost any page of a spool, so such a spool proves nothing."""
+        for path in [] if is_same_boot else self._directory.glob(f"*{PAYLOAD_SUFFIX}"):
+            path.unlink()
         for path in sorted(self._directory.glob(f"*{SPOOL_SUFFIX}")):
             spool = self.open_spool(int(path.stem))
             if spool and not is_same_boot and spool.file.is_client_dead():

@@ -56,7 +56,7 @@ _MAX_CHECK_BYTES = 1 << 20
 _MAX_TASKS = 512  # apart from those that hold a quarantine
 _CALL_TIMEOUT_SECONDS = 1.0
 # For how long a check before a write waits for others, at each hop. Three such waits and a
-# quarantine must fit into a client's lookahead.
+# quarantine must fit into the time until the write is due.
 _BATCH_SECONDS = 0.1
 _READS_PER_DELAY = 12
 # Of all hosts together, because every quarantine sends a control message to every client.
