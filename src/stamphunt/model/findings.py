@@ -7,6 +7,7 @@ from typing import Literal
 from msgspec import Struct
 
 from stamphunt.model.content import FILE_NOT_FOUND, Defect, get_defect
+from stamphunt.model.scripted_files import ScriptEvidence
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.model.timing import OperationTiming, OrderProof
 
@@ -27,6 +28,7 @@ class FindingKind(StrEnum):
     LATE_HEAL = "late_heal"
     WRONG_SIZE = "wrong_size"
     MISSING_FILE = "missing_file"
+    UNEXPECTED_FILE = "unexpected_file"
 
 
 FindingSource = Literal["read", "audit", "read_back"]
@@ -134,6 +136,7 @@ class Finding(Struct, kw_only=True):
     heal_seconds: float | None = None  # of `late_heal`: the measured time until the replica healed
     first_wrong_byte: int | None = None  # offset in the block, against the nearest expected stamp
     operations: list[Operation] = []
+    script: ScriptEvidence | None = None  # of a scripted file, in place of `operations`
     order_proof: OrderProof | None = None
     faults: list[FaultEvent] = []
     waiver: str | None = None  # the reason, if the scenario waives this kind

@@ -1,8 +1,9 @@
 """The settings, counts and evidence of scripted files. See `docs/scripted-files.md`."""
 
+from collections import Counter
 from typing import Annotated, Literal, get_args
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 
 from stamphunt.model.settings import Section
 
@@ -11,6 +12,9 @@ FileOperation = Literal[
     "append", "write", "truncate", "punch_hole", "rename", "replace", "unlink", "directory"
 ]
 FILE_OPERATIONS: tuple[FileOperation, ...] = get_args(FileOperation)
+StepOutcome = Literal["acknowledged", "refused", "unknown", "not_issued"]
+
+_MAX_PENDING_REASONS = 5
 
 
 class FileSettings(Section, frozen=True, kw_only=True):
@@ -36,21 +40,42 @@ class FileEvidence(Struct, kw_only=True):
     steps_acknowledged: dict[str, int] = {}  # by the kind of step
     steps_failed: int = 0
     steps_failed_outside_faults: int = 0
+    steps_skipped: int = 0  # they follow a failed step
+    last_error: str = ""
     observations_judged: int = 0
     observations_failed: int = 0
-    tested_operations: list[FileOperation] = []
     scripts_audited: int = 0
     copies_audited: int = 0  # one per name and replica
     pending_reasons: list[str] = []  # what the audit could not check
     gaps: list[str] = []  # which records are lost
+
+    def merge_evidence(self, other: "FileEvidence") -> "FileEvidence":
+        steps = Counter(self.steps_acknowledged) + Counter(other.steps_acknowledged)
+        sums = {
+            name: value + getattr(other, name)
+            for name, value in structs.asdict(self).items()
+            if isinstance(value, int)
+        }
+        return FileEvidence(
+            steps_acknowledged=dict(steps),
+            last_error=other.last_error or self.last_error,
+            pending_reasons=(self.pending_reasons + other.pending_reasons)[:_MAX_PENDING_REASONS],
+            gaps=sorted({*self.gaps, *other.gaps}),
+            **sums,
+        )
+
+    def list_tested_operations(self) -> list[str]:
+        """Return the operations of which the store acknowledged a step."""
+        kinds = {kind.removeprefix("make_") for kind in self.steps_acknowledged}
+        return [name for name in FILE_OPERATIONS if name in kinds]
 
 
 class StepRecord(Struct, kw_only=True, omit_defaults=True):
     """One step of a script, for people. Numbers start at 1."""
 
     number: int
-    action: str  # such as "append 700 bytes at 4,096 to 12.a"
-    outcome: Literal["acknowledged", "refused", "unknown", "not_issued"]
+    action: str  # such as "append 12.a: 700 bytes at 4,096"
+    outcome: StepOutcome
     stamp: str = ""  # of the bytes that it writes
 
 

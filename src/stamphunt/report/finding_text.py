@@ -12,6 +12,7 @@ from stamphunt.model.findings import (
     SectorRun,
     Stamp,
 )
+from stamphunt.model.scripted_files import StepRecord
 from stamphunt.report.verdict_text import SOURCE_NAMES, describe_fault, join_limited
 
 KIND_MEANINGS = {
@@ -30,6 +31,7 @@ KIND_MEANINGS = {
     FindingKind.LATE_HEAL: "A replica healed, but only after the heal window.",
     FindingKind.WRONG_SIZE: "A client saw a file end too early or too late.",
     FindingKind.MISSING_FILE: "A client was told that an existing file does not exist.",
+    FindingKind.UNEXPECTED_FILE: "A name exists although it was deleted, renamed or never created.",
 }
 LOCATION_NAMES = {"stored_bytes": "the stored bytes", "read_path": "the read path"}
 
@@ -132,24 +134,52 @@ def describe_request(request: ClientRequest) -> str:
     return text
 
 
+def describe_location(finding: Finding) -> str:
+    """Return what follows the file's name in a heading."""
+    if (script := finding.script) is None:
+        return f", block {finding.block}"
+    last_byte = script.offset + script.length - 1
+    return f", bytes {script.offset:,} to {last_byte:,}" if script.length else ""
+
+
+def describe_expected(finding: Finding) -> str:
+    stamps = format_stamps(finding.expected_stamps)
+    if finding.script is None:
+        return stamps
+    size = finding.script.expected_size
+    file = "no such file" if size is None else f"a file of {size:,} bytes"
+    return f"{stamps}; after the last step, {file}" if stamps else file
+
+
+def list_steps(steps: Sequence[StepRecord]) -> list[str]:
+    return [
+        f"{step.number:>2} {step.action}"
+        + (f", stamp {step.stamp}" if step.stamp else "")
+        + ("" if step.outcome == "acknowledged" else f" ({step.outcome})")
+        for step in steps
+        if step.outcome != "not_issued"
+    ]
+
+
 def describe_finding(finding: Finding) -> list[str]:
-    start = finding.first_wrong_byte or 0
+    start, script = finding.first_wrong_byte or 0, finding.script
     shown_bytes = finding.found_bytes[start : start + _SHOWN_BYTE_COUNT].hex(" ", -8)
     operations = select_operations(finding, _MAX_OPERATIONS)
     rows = {
-        "Expected": [format_stamps(finding.expected_stamps)],
+        "Expected": [describe_expected(finding)],
         "Found": [describe_sector_runs(finding.found_stamps)],
-        "Bytes": [shown_bytes and f"from {start}: {shown_bytes}"],
+        "Bytes": [shown_bytes and f"from {script.offset if script else start}: {shown_bytes}"],
         "Found by": [describe_detection(finding)],
         "Request": [describe_request(finding.request)] if finding.request else [],
         "Replicas": [f"{item.server} {describe_replica(item)}" for item in finding.replicas],
         "History": list_operations(operations),
+        "Steps": list_steps(script.steps) if script else [],
         "Order": [finding.order_proof.describe_proof()] if finding.order_proof else [],
         "Faults": [describe_fault(event) for event in finding.faults[-_MAX_FAULTS:]],
         "Waived": [finding.waiver or ""],
     }
     return [
-        f"{finding.kind} in {finding.file}, block {finding.block}",
+        f"{finding.kind} in {finding.file}{describe_location(finding)}",
         f"  {finding.summary}",
         *(
             f"  {'' if index else label:<10}{text}"

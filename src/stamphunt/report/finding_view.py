@@ -2,7 +2,7 @@
 
 import itertools
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -91,7 +91,7 @@ def build_finding_view(layout: Layout, finding: Finding) -> FindingView:
         position_x=xs[finding.position],
         cell_count=min(sector_count, _MAX_CELLS),
         sector_maps=_build_sector_maps(finding, sector_count),
-        diff=_build_diff(layout, finding),
+        diff=_build_script_diff(finding) if finding.script else _build_diff(layout, finding),
     )
 
 
@@ -174,14 +174,28 @@ def _build_diff(layout: Layout, finding: Finding) -> HexDiff | None:
             candidates.append((count, stamp, block))
     if not candidates:
         return None
-    count, stamp, expected = min(candidates, key=lambda candidate: candidate[0])
+    _, stamp, expected = min(candidates, key=lambda candidate: candidate[0])
+    return _compare_bytes(stamp, expected, found, 0)
+
+
+def _build_script_diff(finding: Finding) -> HexDiff | None:
+    """Offsets count from the start of the file."""
+    assert finding.script is not None
+    parts = finding.script.expected_bytes, finding.found_bytes
+    expected, found = (np.frombuffer(part[: min(map(len, parts))], np.uint8) for part in parts)
+    if np.array_equal(expected, found):
+        return None
+    return _compare_bytes(finding.expected_stamps[-1], expected, found, finding.script.offset)
+
+
+def _compare_bytes(stamp: Stamp, expected: ByteArray, found: ByteArray, offset: int) -> HexDiff:
     differs = expected != found
     return HexDiff(
         stamp=text.format_stamp(stamp),
-        wrong_byte_count=count,
-        first_byte=int(differs.argmax()),
-        last_byte=len(differs) - 1 - int(differs[::-1].argmax()),
-        rows=_build_hex_rows(expected, found),
+        wrong_byte_count=int(np.count_nonzero(differs)),
+        first_byte=offset + int(differs.argmax()),
+        last_byte=offset + len(differs) - 1 - int(differs[::-1].argmax()),
+        rows=[replace(row, offset=offset + row.offset) for row in _build_hex_rows(expected, found)],
     )
 
 

@@ -8,7 +8,7 @@ import os
 import secrets
 import shutil
 from abc import abstractmethod
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Any
@@ -18,12 +18,14 @@ from msgspec import Meta, Struct
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import Scenario
+from stamphunt.model.scripted_files import FILE_OPERATIONS, FileOperation
 from stamphunt.model.units import format_size
 from stamphunt.runtime.disk import sync_directory
 from stamphunt.targets.directory import DirectoryReplicaReader, require_own_directory
 from stamphunt.targets.mount_point import NotMountedError
 from stamphunt.targets.mount_table import find_mount_entry, read_fstab_mount_points
 from stamphunt.targets.posix_client import PosixClient, SyncMode
+from stamphunt.targets.posix_files import PosixFileSession
 from stamphunt.targets.protocol import PAGE_SIZE, Session, Target, allocate_buffer
 from stamphunt.targets.registry import get_options
 from stamphunt.targets.store_queries import call_in_threads
@@ -138,6 +140,13 @@ class MountClientTarget(Target):
         spec = self.context.spec
         queue_depth = self.options.queue_depth
         return ThreadedSession(self._create_client(client_index), spec.layout, queue_depth)
+
+    @classmethod
+    def get_file_operations(cls, scenario: Scenario) -> Sequence[FileOperation]:
+        return FILE_OPERATIONS
+
+    async def open_file_session(self, client_index: int, session_id: int) -> PosixFileSession:
+        return PosixFileSession(self.mounts[client_index % len(self.mounts)])
 
     def _create_client(self, client_index: int) -> PosixClient:
         options: MountOptions = self.options

@@ -3,10 +3,12 @@
 from pathlib import Path
 
 import numpy as np
+from msgspec import structs
 
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.placement import Placement
 from stamphunt.model.scenario import Contract, Scenario
+from stamphunt.model.scripted_files import FileLocation
 from stamphunt.targets.mounted import AbsolutePath, MountedTarget, MountOptions
 from stamphunt.targets.protocol import ReplicaUnavailableError
 from stamphunt.targets.registry import get_options
@@ -26,7 +28,15 @@ class PosixTarget(MountedTarget):
     @classmethod
     def get_contract(cls, scenario: Scenario) -> Contract:
         replica_count = len(_list_replica_directories(get_options(scenario)))
-        return Contract(heal_window=_HEAL_WINDOW_SECONDS, replica_count=replica_count or 3)
+        contract = Contract(
+            heal_window=_HEAL_WINDOW_SECONDS,
+            replica_count=replica_count or 3,
+            atomic_append=False,  # a client's cache, as in NFS, may write pages back in any order
+        )
+        # NFS caches attributes for up to 60 s by default, which equals the default heal window.
+        window = min(scenario.contract.heal_window or _HEAL_WINDOW_SECONDS, _HEAL_WINDOW_SECONDS)
+        window = max(window, contract.metadata_cache_window)
+        return structs.replace(contract, metadata_cache_window=window)
 
     @classmethod
     def get_server_names(cls, scenario: Scenario) -> list[str]:
@@ -46,6 +56,9 @@ class PosixTarget(MountedTarget):
             units_per_file=1,
             table=np.zeros(1, np.int64),
         )
+
+    async def locate_file(self, path: str) -> FileLocation:
+        return FileLocation(tuple(range(len(self.context.spec.server_names))))
 
     def get_replica_directory(self, server_index: int) -> Path:
         directories = _list_replica_directories(get_options(self.context.spec.scenario))

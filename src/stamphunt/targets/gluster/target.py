@@ -30,7 +30,7 @@ from stamphunt.targets.threaded import run_in_thread
 _PATHINFO_ATTRIBUTE = "glusterfs.pathinfo"
 _GFID_ATTRIBUTE = "glusterfs.gfid.string"
 _SHARD_DIRECTORY = ".shard"
-_SHARD_KEY = re.compile(r"\.shard/[0-9a-f-]+\.\d+|stamphunt-[0-9a-f]+/\w+")
+_SHARD_KEY = re.compile(r"\.shard/[0-9a-f-]+\.\d+|stamphunt-[0-9a-f]+(/\w[\w.-]*)+")
 _HEAL_WINDOW_SECONDS = 660.0  # cluster.heal-timeout, 600 s by default, and a minute to heal
 _SHARD_MOUNT_ADVICE = (
     "a sharded volume with several replica sets needs target.shard_mount, a mount that shows "
@@ -81,6 +81,7 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
             heal_window=_HEAL_WINDOW_SECONDS,
             replica_count=min(map(len, volume.replica_sets.values())),
             min_durable_copies=volume.write_quorum,
+            atomic_append=False,  # performance.write-behind may reorder writes that do not overlap
         )
 
     @classmethod
@@ -116,6 +117,11 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
             return await self.locate_extents(extents)  # bricks were added or replaced meanwhile
         return [locations.get(extent, UNKNOWN_EXTENT) for extent in extents]
 
+    async def locate_first_extent(self, path: str) -> ExtentLocation:
+        return await run_in_thread(
+            lambda: self._locate_first_shard(read_volume(self.mounts[0]), path)
+        )
+
     def open_server(self, server_name: str) -> BrickReader:
         return BrickReader(require_own_directory(self.context.spec, server_name, _get_brick_path))
 
@@ -140,11 +146,14 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
             )
         return volume
 
+    def _locate_first_shard(self, volume: GlusterVolume, path: str) -> ExtentLocation:
+        bricks = _find_bricks(volume, self.mounts[0] / path)
+        return ExtentLocation(bricks, key=path if volume.shard_size else "")
+
     def _locate_extent(self, volume: GlusterVolume, extent: ExtentId) -> ExtentLocation:
         path = self.context.spec.layout.get_path(extent.file_index)
         if extent.extent_index == 0:
-            bricks = _find_bricks(volume, self.mounts[0] / path)
-            return ExtentLocation(bricks, key=path if volume.shard_size else "")
+            return self._locate_first_shard(volume, path)
         gfid = os.getxattr(self.mounts[0] / path, _GFID_ATTRIBUTE).rstrip(b"\0").decode()
         key = f"{_SHARD_DIRECTORY}/{gfid}.{extent.extent_index}"
         mount = self._get_shard_mount()

@@ -1,0 +1,165 @@
+"""Builds the finding for an illegal answer about a scripted file."""
+
+import struct
+
+from xxhash import xxh3_64_intdigest
+
+from stamphunt.judge.files.content import STAMP_FILE_INDEX, ScriptContent, locate_pieces
+from stamphunt.judge.files.description import describe_origin, list_step_records
+from stamphunt.judge.files.entries import KnownBytes, QueryKind, ScriptEntry, ScriptOutcome
+from stamphunt.judge.files.identity import ScriptId
+from stamphunt.judge.files.observations import IllegalAnswer
+from stamphunt.judge.files.rule import ViolationKind, list_inodes
+from stamphunt.judge.files.script import DIRECTORY, FileImage
+from stamphunt.model.content import SECTOR_SIZE
+from stamphunt.model.findings import Finding, FindingKind, FindingSource, SectorRun
+from stamphunt.model.layout import Layout, make_address
+from stamphunt.model.scripted_files import ScriptEvidence
+from stamphunt.stamp.blocks import describe_sectors
+
+_SHOWN_BYTE_COUNT = 4096
+_LEDGER_FILE_COUNT = 1 << 22  # also the first such file index, which is above those of shared files
+_QUERY_NAMES = {
+    QueryKind.READ: "A read",
+    QueryKind.OWN_READ: "The writer's own read",
+    QueryKind.STAT: "A stat",
+    QueryKind.LIST: "A listing",
+}
+
+
+def build_file_finding(
+    layout: Layout, entry: ScriptEntry, illegal: IllegalAnswer, source: FindingSource
+) -> Finding:
+    """The ledger keeps one finding of each kind per script."""
+    content = ScriptContent(layout.run_id, entry.script_id)
+    violation, bounds, query = illegal.violation, illegal.bounds, illegal.query
+    images = _list_images(content, illegal)
+    start, end, found_size = _locate_violation(illegal, images[-1])
+    shown_end = min(end, start + _SHOWN_BYTE_COUNT)
+    runs = [run for image in images for run in image.slice_runs(start, min(start + 1, end))]
+    expected_steps = list(dict.fromkeys(run.step_number for run in runs))
+    sectors = _list_sector_runs(content, layout, illegal, start, shown_end)
+    kind, statement, synced_step = _classify_violation(entry, illegal, sectors)
+    if violation.kind is ViolationKind.BYTES:
+        statement += f" where {' or '.join(map(describe_origin, expected_steps or [0]))} belong"
+    elif violation.kind is ViolationKind.SIZE:
+        statement += f", but step {bounds.last_step} leaves {images[-1].size:,} bytes"
+    subject = "The audit of a replica" if source == "audit" else _QUERY_NAMES[query.kind]
+    has_name = violation.name in content.script.states[bounds.last_step].inodes
+    address, content_id = _make_ledger_key(entry.script_id)
+    return Finding(
+        kind=FindingKind.LOST_WRITE if (kind, source) == ("stale_read", "audit") else kind,
+        file=entry.script_id.get_path(layout, violation.name),
+        block=start // layout.block_size,
+        expected_stamps=list(map(entry.script_id.get_stamp, expected_steps)),
+        found_bytes=content.decode_range(query.offset, illegal.answer.pieces, start, shown_end),
+        found_stamps=sectors,
+        replicas=[],
+        summary=f"{subject} {statement}: no state from step {synced_step}, which it must reflect, "
+        f"to step {bounds.last_step} allows that.",
+        source=source,
+        found_size=found_size,
+        script=ScriptEvidence(
+            offset=start,
+            length=end - start,
+            expected_bytes=b"".join(
+                map(content.generate_bytes, images[-1].slice_runs(start, shown_end))
+            ),
+            expected_size=images[-1].size if has_name else None,
+            synced_step=synced_step,
+            steps=list_step_records(content, entry)[
+                : max(bounds.last_step, entry.completed_count + 1)
+            ],
+        ),
+        address=address,
+        content=content_id,
+    )
+
+
+def _make_ledger_key(script_id: ScriptId) -> tuple[int, int]:
+    """Return an address and a content ID that no block has."""
+    digest = xxh3_64_intdigest(struct.pack("<QQ", script_id.writer, script_id.number))
+    file_index = _LEDGER_FILE_COUNT + digest % _LEDGER_FILE_COUNT
+    return make_address(file_index, script_id.number), -script_id.writer
+
+
+def _list_images(content: ScriptContent, illegal: IllegalAnswer) -> list[FileImage]:
+    """Return the legal images of the newest file that the name may lead to."""
+    bounds, script = illegal.bounds, content.script
+    for inode in reversed(list_inodes(script, bounds, illegal.violation.name)):
+        if inode is not None and inode != DIRECTORY:
+            states = script.states[bounds.data_step : bounds.last_step + 1]
+            return [state.get_image(inode) for state in states]
+    return [FileImage()]
+
+
+def _locate_violation(illegal: IllegalAnswer, expected: FileImage) -> tuple[int, int, int | None]:
+    """Return the wrong byte range, and the file's size if that is wrong and known."""
+    violation, query, answer = illegal.violation, illegal.query, illegal.answer
+    if violation.kind is ViolationKind.BYTES:
+        return violation.start, violation.end, None
+    if violation.kind is ViolationKind.ABSENT:
+        return 0, expected.size, None
+    size = answer.size if query.kind is QueryKind.STAT else query.offset + answer.byte_count
+    is_known = query.kind is QueryKind.STAT or (
+        answer.byte_count < query.length and bool(answer.byte_count or not query.offset)
+    )
+    start = query.offset if violation.kind is ViolationKind.PRESENT else min(size, expected.size)
+    return start, max(size, expected.size), size if is_known else None
+
+
+def _list_sector_runs(
+    content: ScriptContent, layout: Layout, illegal: IllegalAnswer, start: int, end: int
+) -> list[SectorRun]:
+    """Sectors count from the start of the finding's block. Two runs may share a sector."""
+    runs: list[SectorRun] = []
+    block_start = start - start % layout.block_size
+    for first, last, piece in locate_pieces(illegal.query.offset, illegal.answer.pieces):
+        first, last = max(first, start), min(last, end)
+        if first >= last:
+            continue
+        run = SectorRun(first_sector=0, sector_count=1, state="corrupt")
+        if isinstance(piece, KnownBytes):
+            stamp = content.script_id.get_stamp(piece.step_number)
+            run.state = "valid" if piece.step_number else "zeros"
+            run.writer, run.sequence = stamp.writer or None, stamp.sequence or None
+        elif len(piece) == SECTOR_SIZE and (run := describe_sectors(piece)[0]).state == "valid":
+            run.state = "misdirected" if run.run_id == f"{layout.run_id:016x}" else "foreign"
+            if run.file == layout.get_path(STAMP_FILE_INDEX):
+                run.file = "a scripted file"
+        run.first_sector = (first - block_start) // SECTOR_SIZE
+        run.sector_count = (last - 1) // SECTOR_SIZE - first // SECTOR_SIZE + 1
+        runs.append(run)
+    return runs
+
+
+def _classify_violation(
+    entry: ScriptEntry, illegal: IllegalAnswer, sectors: list[SectorRun]
+) -> tuple[FindingKind, str, int]:
+    """Return the kind, what was observed, and the step that the answer had to reflect."""
+    violation, bounds = illegal.violation, illegal.bounds
+    query, answer = illegal.query, illegal.answer
+    match violation.kind:
+        case ViolationKind.ABSENT:
+            return FindingKind.MISSING_FILE, "did not find the name", bounds.name_step
+        case ViolationKind.PRESENT:
+            return FindingKind.UNEXPECTED_FILE, "found the name", bounds.name_step
+        case ViolationKind.SIZE if query.kind is QueryKind.STAT:
+            return FindingKind.WRONG_SIZE, f"found {answer.size:,} bytes", bounds.size_step
+        case ViolationKind.SIZE:
+            text = f"got {answer.byte_count:,} bytes from offset {query.offset:,}"
+            return FindingKind.WRONG_SIZE, text, bounds.size_step
+    pieces = locate_pieces(query.offset, answer.pieces)
+    piece = next(piece for _, end, piece in pieces if end > violation.start)
+    states = {run.state for run in sectors}
+    if isinstance(piece, KnownBytes):
+        is_refused = entry.outcome is ScriptOutcome.REFUSED and piece.step_number > bounds.last_step
+        kind = FindingKind.REFUSED_WRITE_APPLIED if is_refused else FindingKind.STALE_READ
+        text = describe_origin(piece.step_number)
+    elif "foreign" in states:
+        kind, text = FindingKind.FOREIGN_BLOCK, "bytes of another run"
+    elif "misdirected" in states:
+        kind, text = FindingKind.MISDIRECTED_BLOCK, "bytes of another file or offset"
+    else:
+        kind, text = FindingKind.CORRUPT_BLOCK, "bytes that match no stamp"
+    return kind, f"found {text} at offset {violation.start:,},", bounds.data_step

@@ -1,0 +1,1 @@
+"""Scripted files: their scripts, their log and their rule. No I/O."""

@@ -1,0 +1,59 @@
+"""Scripts and their legal states, for people."""
+
+from stamphunt.judge.files.content import ScriptContent
+from stamphunt.judge.files.entries import ScriptEntry, ScriptOutcome
+from stamphunt.judge.files.rule import StepBounds
+from stamphunt.judge.files.script import DIRECTORY, WRITE_STEPS, ScriptStep, StepKind
+from stamphunt.model.scripted_files import StepOutcome, StepRecord
+
+
+def list_step_records(content: ScriptContent, entry: ScriptEntry) -> list[StepRecord]:
+    return [
+        StepRecord(
+            number=number,
+            action=_describe_step(step),
+            outcome=_get_step_outcome(entry, number),
+            stamp=f"{stamp.writer}:{stamp.sequence}" if step.kind in WRITE_STEPS else "",
+        )
+        for number, step in enumerate(content.script.steps, 1)
+        for stamp in [content.script_id.get_stamp(number)]
+    ]
+
+
+def describe_origin(step_number: int) -> str:
+    return f"the bytes of step {step_number}" if step_number else "zeros"
+
+
+def describe_legal_states(content: ScriptContent, bounds: StepBounds, name: str) -> list[str]:
+    texts = []
+    for number in range(min(bounds.name_step, bounds.size_step), bounds.last_step + 1):
+        inode = content.script.states[max(number, bounds.name_step)].inodes.get(name)
+        text = "a directory" if inode == DIRECTORY else "no such file"
+        if inode is not None and inode != DIRECTORY:
+            image = content.script.states[max(number, bounds.size_step)].get_image(inode)
+            text = f"{image.size:,} bytes" + "".join(
+                f"; from {run.start:,} {describe_origin(run.step_number)}" for run in image.runs
+            )
+        texts.append(text)
+    return list(dict.fromkeys(texts))
+
+
+def _describe_step(step: ScriptStep) -> str:
+    match step.kind:
+        case StepKind.APPEND | StepKind.WRITE | StepKind.PUNCH_HOLE | StepKind.READ:
+            return f"{step.kind} {step.name}: {step.length:,} bytes at {step.offset:,}"
+        case StepKind.TRUNCATE:
+            return f"truncate {step.name} to {step.size:,} bytes"
+        case StepKind.RENAME:
+            return f"rename {step.name} to {step.new_name}"
+        case StepKind.REPLACE:
+            return f"replace {step.new_name} by renaming {step.name}"
+    return f"{step.kind} {step.name}".strip()
+
+
+def _get_step_outcome(entry: ScriptEntry, number: int) -> StepOutcome:
+    if number <= entry.completed_count:
+        return "acknowledged"
+    if entry.outcome is not ScriptOutcome.RUNNING and number > entry.completed_count + 1:
+        return "not_issued"
+    return "refused" if entry.outcome is ScriptOutcome.REFUSED else "unknown"

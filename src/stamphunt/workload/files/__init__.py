@@ -1,0 +1,1 @@
+"""The process `files-N`, which runs and observes scripted files."""

@@ -1,0 +1,75 @@
+"""How `files-N` learns from the coordinator whether to run scripts, and what time it is."""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import Callable
+from typing import NoReturn
+
+from msgspec import Struct
+
+from stamphunt.model.run import COORDINATOR
+from stamphunt.runtime.context import NodeContext
+from stamphunt.transport.method import Method, RpcError
+
+_POLL_SECONDS = 0.25
+_DRAIN_POLL_SECONDS = 0.05
+_LEASE_SECONDS = 2.0  # below MAX_UNNOTICED_OUTAGE_SECONDS, which widens a coordinator's faults
+_MAX_CLOCK_DRIFT = 0.001
+
+
+class ScriptHostReport(Struct):
+    host_index: int
+    is_drained: bool  # it was told to drain, and everything that it has seen is journaled
+
+
+class ScriptControl(Struct):
+    run_seconds: float = 0.0
+    steps_per_second: float = 0.0  # for one host
+    is_draining: bool = False
+
+
+GET_SCRIPT_CONTROL: Method[ScriptHostReport, ScriptControl] = Method(
+    "files.get_control", ScriptHostReport, ScriptControl
+)
+
+
+class ScriptControlLink:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._sent_at = self._received_at = -math.inf
+        self.control = ScriptControl()
+        self.drain_requested = asyncio.Event()
+
+    async def run(self, is_idle: Callable[[], bool]) -> NoReturn:
+        while True:
+            report = ScriptHostReport(self._context.index, self.control.is_draining and is_idle())
+            sent_at = time.monotonic()
+            with contextlib.suppress(RpcError):
+                self.control = await self._context.network.call(
+                    COORDINATOR, GET_SCRIPT_CONTROL, report, _LEASE_SECONDS
+                )
+                self._sent_at, self._received_at = sent_at, time.monotonic()
+            if self.control.is_draining:
+                self.drain_requested.set()
+            is_awaited = self.control.is_draining and not report.is_drained
+            await asyncio.sleep(_DRAIN_POLL_SECONDS if is_awaited else _POLL_SECONDS)
+
+    def has_lease(self) -> bool:
+        return time.monotonic() < self._sent_at + _LEASE_SECONDS
+
+    async def wait_for_lease(self) -> None:
+        """Nobody records faults while the coordinator is away, so no step starts then."""
+        while not self.has_lease():
+            await asyncio.sleep(_POLL_SECONDS)
+
+    def get_earliest_seconds(self) -> float:
+        """Return a lower bound of the run clock."""
+        elapsed = min(time.monotonic() - self._received_at, _LEASE_SECONDS)
+        return self.control.run_seconds + elapsed * (1 - _MAX_CLOCK_DRIFT)
+
+    def get_latest_seconds(self) -> float:
+        """Return an upper bound of the run clock."""
+        elapsed = time.monotonic() - self._sent_at
+        return self.control.run_seconds + elapsed * (1 + _MAX_CLOCK_DRIFT)

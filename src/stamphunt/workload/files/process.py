@@ -1,0 +1,148 @@
+"""The process `files-N`: starts scripts at the rate that the coordinator sets."""
+
+import asyncio
+import itertools
+import logging
+import time
+from functools import partial
+from random import Random
+
+from msgspec import structs
+
+from stamphunt.judge.files.entries import ScriptEntry, ScriptOutcome, SyncWindow, TimeSpan
+from stamphunt.judge.files.generator import generate_script
+from stamphunt.judge.files.identity import SCRIPTS_PER_DIRECTORY, ScriptId, make_operation_mask
+from stamphunt.metadata.retry import retry_until_available
+from stamphunt.metadata.store import ABSENT, MetadataStore
+from stamphunt.runtime.context import NodeContext
+from stamphunt.targets.protocol import Target
+from stamphunt.transport.task_set import TaskSet
+from stamphunt.workload.files.control import ScriptControlLink
+from stamphunt.workload.files.execution import ScriptEnvironment, ScriptExecution
+from stamphunt.workload.files.observer import FileObserver
+from stamphunt.workload.files.recorder import EntryRecorder
+
+logger = logging.getLogger(__name__)
+
+_WRITER_KEY = "files/last_writer"
+_MAX_RUNNING_SCRIPTS = 512  # each may have an open file
+_MAX_BACKLOG_SECONDS = 1.0
+_IDLE_SECONDS = 0.05
+
+
+async def run_scripted_files(context: NodeContext, target: Target) -> None:
+    observer = FileObserver(context, target)
+    settings = context.spec.scenario.workload.files
+    if settings is not None and not context.is_verify:
+        allocate_writer = partial(_allocate_writer, context.metadata)
+        while (writer := await retry_until_available(allocate_writer)) is None:
+            await asyncio.sleep(_IDLE_SECONDS)
+        await ScriptStarter(context, target, observer, writer).run()
+
+
+async def _allocate_writer(metadata: MetadataStore) -> int | None:
+    """Return None if another process was faster."""
+    entry = await metadata.get(_WRITER_KEY)
+    writer, version = (int(entry.value) + 1, entry.version) if entry else (1, ABSENT)
+    new_version = await metadata.compare_and_swap(_WRITER_KEY, version, str(writer).encode())
+    return None if new_version is None else writer
+
+
+class ScriptStarter:
+    def __init__(
+        self, context: NodeContext, target: Target, observer: FileObserver, writer: int
+    ) -> None:
+        scenario = context.spec.scenario
+        assert scenario.workload.files is not None
+        self._spec = context.spec
+        self._observer = observer
+        self._writer = writer
+        self._link = ScriptControlLink(context)
+        self._recorder = EntryRecorder(context, writer)
+        route_count = max(target.get_distinct_client_count(scenario), scenario.workload.host_count)
+        random = Random(scenario.seed << 32 | writer)
+        self._environment = ScriptEnvironment(
+            context, self._link, self._recorder, random, route_count, TaskSet()
+        )
+        self._clients = range(context.index, route_count, scenario.workload.host_count)
+        self._operations = set(
+            scenario.workload.files.operations or target.get_file_operations(scenario)
+        )
+        self._running_count = 0
+        self._start_time = 0.0  # of the next script
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._link.run(self._is_idle))
+            for number in itertools.count():
+                await self._wait_for_turn()
+                script_id = ScriptId(self._writer, number, make_operation_mask(self._operations))
+                step_count = len(generate_script(self._spec.layout.run_id, script_id).steps)
+                self._start_time += step_count / self._link.control.steps_per_second
+                client_index = self._clients[number % len(self._clients)]
+                intent = ScriptEntry(script_id, client_index, self._spec.continuation_index)
+                self._running_count += 1
+                self._recorder.add_entry(intent)
+                if number % SCRIPTS_PER_DIRECTORY == 0:
+                    directory = group.create_task(self._make_directory(intent))
+                group.create_task(self._run_script(intent, directory))
+
+    def _is_idle(self) -> bool:
+        return not self._running_count and self._recorder.is_committed()
+
+    async def _wait_for_turn(self) -> None:
+        self._start_time = max(self._start_time, time.monotonic() - _MAX_BACKLOG_SECONDS)
+        await asyncio.sleep(max(0.0, self._start_time - time.monotonic()))
+        while not (
+            self._link.has_lease()
+            and self._link.control.steps_per_second
+            and self._running_count < _MAX_RUNNING_SCRIPTS
+        ):
+            await asyncio.sleep(_IDLE_SECONDS)
+            self._start_time = time.monotonic()
+
+    async def _make_directory(self, intent: ScriptEntry) -> TimeSpan | OSError:
+        """Return when the directory was not yet durable, or the error."""
+        layout = self._spec.layout
+        await self._recorder.commit_entries()
+        await self._link.wait_for_lease()
+        begin = self._link.get_earliest_seconds()
+        try:
+            async with asyncio.timeout(2 * self._spec.scenario.workload.operation_timeout):
+                session = await self._observer.get_session(intent.client_index)
+                await session.make_directory(intent.script_id.get_path(layout))
+                await session.sync_directory(layout.directory)
+        except OSError as error:
+            return error
+        return TimeSpan(begin, self._link.get_latest_seconds())
+
+    async def _run_script(
+        self, intent: ScriptEntry, directory: asyncio.Task[TimeSpan | OSError]
+    ) -> None:
+        await self._recorder.commit_entries()
+        try:
+            if isinstance(span := await directory, OSError):
+                raise span
+            session = await self._observer.get_session(intent.client_index)
+        except OSError as error:
+            self._recorder.add_entry(
+                structs.replace(
+                    intent,
+                    outcome=ScriptOutcome.FAILED,
+                    error=f"the script's directory or session is not available: {error!r}",
+                    seconds=self._link.get_latest_seconds(),
+                )
+            )
+        else:
+            intent = structs.replace(intent, sync_windows=[SyncWindow(1, span)])
+            entry = await ScriptExecution(self._environment, intent, session).run_script()
+            if entry.outcome is ScriptOutcome.UNSUPPORTED:
+                self._drop_operation(entry)
+        self._running_count -= 1
+
+    def _drop_operation(self, entry: ScriptEntry) -> None:
+        """Only a call tells whether a file system punches holes. The verdict lists what ran."""
+        script = generate_script(self._spec.layout.run_id, entry.script_id)
+        kind = script.get_step(entry.completed_count + 1).kind
+        logger.warning("the store does not support the step %s", kind)
+        self._operations = {name for name in self._operations if name != kind.value}
