@@ -14,6 +14,7 @@ from stamphunt.model.roles import Role
 from stamphunt.model.run import RunSpec
 
 _GIB = 1 << 30
+_FILE_STEP_BYTES = {"server": 8192, "checker": 256}  # per step of a scripted file, at most
 _BASE_IMAGE_BYTES = 4 * _GIB  # logs, checkpoints and preallocated segments
 _MAX_IMAGE_BYTES = 8192 * _GIB
 _UNTHROTTLED_BLOCK_WRITES_PER_SECOND = 500_000
@@ -38,6 +39,9 @@ def compute_image_size(spec: RunSpec, role: Role) -> int:
     elif role == "checker":
         block_operations = block_writes / max(1 - workload.read_fraction, 0.01)
         data_bytes = 2 * block_operations * RECORD_DTYPE.itemsize
+    if workload.files:
+        step_count = workload.files.steps_per_second * scenario.duration
+        data_bytes += step_count * _FILE_STEP_BYTES.get(role, 0)
     size = _BASE_IMAGE_BYTES + int(_SLACK_FACTOR * data_bytes)
     return min(size // _GIB * _GIB, _MAX_IMAGE_BYTES)
 
