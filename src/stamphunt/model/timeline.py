@@ -1,6 +1,6 @@
 """Read access to the fault timeline."""
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Sequence
 from typing import TYPE_CHECKING, Protocol
 
 from stamphunt.model.fault_event import FaultEvent
@@ -8,13 +8,7 @@ from stamphunt.model.fault_event import FaultEvent
 if TYPE_CHECKING:
     from stamphunt.model.health import ReplicaSetHealth
 
-__all__ = ["FaultEvent", "FaultView", "get_heal_deadline"]
-
-
-def get_heal_deadline(events: Iterable[FaultEvent], servers: Collection[int]) -> float:
-    """Return when the last heal window of `servers` ends: infinity during a fault, 0 with none."""
-    deadlines = (event.heal_deadline_seconds for event in events if event.affects_servers(servers))
-    return max(deadlines, default=0.0)
+__all__ = ["FaultEvent", "FaultView"]
 
 
 class FaultView(Protocol):

@@ -2,7 +2,7 @@
 
 A sequence reserves its set's servers until that set has been audited, which gives the set a heal
 window without faults. Its faults also reach the other sets of those servers. So that these are
-audited too, no sequence starts next to a set whose audit has been held up for a while.
+audited too, no sequence starts next to a set whose audit has been held up for a heal window.
 """
 
 import math
@@ -24,7 +24,6 @@ _SCAN_INTERVAL_SECONDS = 0.2
 _MAX_SCANNED_SETS = 500
 _START_DELAY_SECONDS = (0.1, 0.5)  # leaves time to ask for the set's primary
 _STEP_COUNT_WEIGHTS = (1, 3, 3, 3)
-_JOIN_FRACTION = 0.25  # of the heal window: for how long a set may be reached by further sequences
 
 
 def list_possible_actions(capabilities: Iterable[ServerCapabilities]) -> list[FaultAction]:
@@ -83,7 +82,7 @@ class FaultGenerator:
         seconds_left = self._spec.scenario.duration - state.phase_seconds
         if seconds_left < END_MARGIN_SECONDS + _START_DELAY_SECONDS[0]:
             return
-        earliest = state.now_seconds - _JOIN_FRACTION * self._spec.contract.heal_window
+        earliest = state.now_seconds - self._spec.contract.heal_window
         reached = {key: time for key, time in self._reached_seconds.items() if time >= earliest}
         self._reached_seconds = reached
         reserved = {server for sequence in self._sequences for server in sequence.servers}

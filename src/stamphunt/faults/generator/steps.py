@@ -17,7 +17,7 @@ from stamphunt.model.fault_settings import DESTRUCTIVE_ACTIONS
 _ACTION_WEIGHTS = {"kill": 3, "power_loss": 3, "slow_disk": 1, "command": 1}
 _DEFAULT_ACTION_WEIGHT = 2
 _FIRST_RELATIONS: dict[Relation, int] = {"any": 4, "primary": 3, "all": 1}
-_LATER_RELATIONS: dict[Relation, int] = {"same": 3, "peer": 2, "primary": 2, "last_up": 1, "all": 2}
+_LATER_RELATIONS: dict[Relation, int] = {"same": 3, "peer": 2, "primary": 2, "last_up": 1, "all": 1}
 _LATER_TIMINGS: dict[Timing, int] = {
     "during_fault": 3,
     "at_return": 2,
@@ -32,6 +32,7 @@ _DURABLE_COMMIT_STEPS = (
     StepClass("wipe_disk", "any", "first"),
 )
 _DURABLE_COMMIT_WEIGHT = 1e6
+_UNTRIED_ACTION_FACTOR = 20  # so that even a short run has every action
 
 
 def get_last_action(steps: SequenceClass) -> str:
@@ -59,6 +60,7 @@ class StepWeights:
     def __init__(self, coverage: FaultCoverage, prefers_uncovered: bool) -> None:
         self._prefers_uncovered = prefers_uncovered
         self._transition_counts: Counter[tuple[str, StepClass]] = Counter()
+        self._tried_actions: set[str] = set()
         self._prefix_counts: Counter[SequenceClass] = Counter()
         for item in coverage.sequences:
             for length in range(1, len(item.steps) + 1):
@@ -67,6 +69,7 @@ class StepWeights:
     def count_last_step(self, steps: SequenceClass, count: int = 1) -> None:
         self._transition_counts[get_last_action(steps[:-1]), steps[-1]] += count
         self._prefix_counts[steps] += count
+        self._tried_actions.add(steps[-1].action)
 
     def get_weight(self, earlier_steps: SequenceClass, step: StepClass) -> float:
         count = self._transition_counts[get_last_action(earlier_steps), step]
@@ -77,4 +80,5 @@ class StepWeights:
         weight *= relations[step.relation] * _LATER_TIMINGS.get(step.timing, 1)
         if self._prefers_uncovered:
             weight /= (1 + count) * (1 + self._prefix_counts[*earlier_steps, step])
+            weight *= 1 if step.action in self._tried_actions else _UNTRIED_ACTION_FACTOR
         return weight
