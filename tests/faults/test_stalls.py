@@ -1,6 +1,7 @@
 """Stalls of a machine's scheduler and disk, from their measurement to the verdict."""
 
 import contextlib
+import os
 import signal
 import subprocess
 import sys
@@ -9,6 +10,7 @@ import time
 import psutil
 import pytest
 
+from stamphunt.agent.stall_probe import StallProbe
 from stamphunt.faults.actions.loop_disk import LoopDisk
 from tests.support.faults import create_fault_spec, start_fault_rig
 from tests.support.namespaces import require_root
@@ -125,3 +127,23 @@ def test_stopped_machine_beyond_the_limit_is_inconclusive_without_a_finding(tmp_
     assert verdict["finding_count"] == 0
     assert any("stall" in reason for reason in verdict["reasons"])
     assert get_longest_stall(verdict)[0] > STALL_SECONDS - 1
+
+
+def test_probe_reports_a_process_that_waits_for_a_cpu():
+    command = [
+        "taskset",
+        "-c",
+        str(max(os.sched_getaffinity(0))),
+        "sh",
+        "-c",
+        "while :; do :; done",
+    ]
+    probe = StallProbe(heal_window=10)
+    with contextlib.ExitStack() as stack:
+        for _ in range(8):
+            process = stack.enter_context(subprocess.Popen(command))
+            stack.callback(process.kill)
+        stack.callback(probe.close)
+        probe.watch_run_queue(lambda: [process.pid])
+        time.sleep(3)
+        assert sum(stall.seconds for stall in probe.list_stalls()) > 1.5

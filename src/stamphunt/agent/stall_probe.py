@@ -4,6 +4,9 @@ A thread repeats a small operation: a sleep, or a synced write. The time by whic
 exceeds a tolerance counts as stalled. The tolerance is a fixed share of the heal window, so a
 window that stalls have extended has room for the same number of sequential operations, whether
 the machine froze once or is slow throughout.
+
+A thread that mostly sleeps is woken promptly even on an overloaded machine. So for the servers that
+stamphunt runs, the probe also reads how long the kernel kept them waiting for a CPU.
 """
 
 import contextlib
@@ -12,7 +15,7 @@ import tempfile
 import threading
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -24,6 +27,7 @@ _MAX_TOLERANCE_SECONDS = 1.0
 _MAX_INTERVAL_SECONDS = 0.25  # between two operations
 _MERGE_SECONDS = 1.0  # a stall that follows another this closely is added to it
 _REPORTED_SECONDS = 30.0  # for how long after its end a stall is listed
+_MAX_WATCHED_PROCESSES = 32
 _BLOCK = bytes(4096)
 
 
@@ -58,6 +62,10 @@ class StallProbe:
         arguments = directory, syncs_metadata
         threading.Thread(target=self._repeat_write, args=arguments, daemon=True).start()
 
+    def watch_run_queue(self, get_pids: Callable[[], list[int]]) -> None:
+        """Count as stalled the time by which a process waits for a CPU longer than it does not."""
+        threading.Thread(target=self._sample_run_queue, args=(get_pids,), daemon=True).start()
+
     def close(self) -> None:
         self._closed.set()
 
@@ -87,6 +95,18 @@ class StallProbe:
                     os.pwrite(file.fileno(), _BLOCK, 0)
                     sync_file(file.fileno())
 
+    def _sample_run_queue(self, get_pids: Callable[[], list[int]]) -> None:
+        previous: dict[int, float] = {}
+        previous_at = time.monotonic()
+        while not self._closed.wait(_MAX_INTERVAL_SECONDS):
+            waits = {pid: _read_wait_seconds(pid) for pid in get_pids()[:_MAX_WATCHED_PROCESSES]}
+            wait = max((waits[pid] - previous.get(pid, 0.0) for pid in waits), default=0.0)
+            with self._lock:
+                now = self._count_overdue_time()
+                elapsed = now - previous_at
+                self._add_stall(now - min(2 * wait - elapsed, elapsed), now, "scheduler")
+            previous, previous_at = waits, now
+
     @contextlib.contextmanager
     def _time_operation(self, resource: str, expected_seconds: float) -> Iterator[None]:
         with self._lock:
@@ -103,12 +123,24 @@ class StallProbe:
             ((seconds, resource) for resource, seconds in self._overdue_at.items()),
             default=(now, ""),
         )
-        began_at, self._counted_until = max(overdue_at, self._counted_until), now
-        if began_at < now:
-            last = self._records[-1] if self._records else None
-            if last and began_at < last.began_at + last.seconds + _MERGE_SECONDS:
-                last.seconds += now - began_at
-            else:
-                number = last.number + 1 if last else 0
-                self._records.append(_StallRecord(number, began_at, now - began_at, resource))
+        self._add_stall(overdue_at, now, resource)
         return now
+
+    def _add_stall(self, began_at: float, now: float, resource: str) -> None:
+        if (began_at := max(began_at, self._counted_until)) >= now:
+            return
+        self._counted_until = now
+        last = self._records[-1] if self._records else None
+        if last and began_at < last.began_at + last.seconds + _MERGE_SECONDS:
+            last.seconds += now - began_at
+        else:
+            number = last.number + 1 if last else 0
+            self._records.append(_StallRecord(number, began_at, now - began_at, resource))
+
+
+def _read_wait_seconds(pid: int) -> float:
+    """Return how long the main thread of a process has been runnable without a CPU."""
+    try:
+        return int(Path(f"/proc/{pid}/schedstat").read_bytes().split()[1]) / 1e9
+    except OSError:  # it has exited
+        return 0.0

@@ -200,11 +200,12 @@ def _merge_spans(spans: Iterable[Span]) -> list[Span]:
 def _build_lanes(
     faults: Sequence[FaultEvent], get_x: Callable[[float], float]
 ) -> dict[str, list[Span]]:
-    """Each node has a lane. If there are too many, each action has one."""
+    """Each node has a lane, and so do the stalls. With too many nodes, each action has one."""
     by_node = len({event.node for event in faults}) <= _MAX_LANES
     lanes: dict[str, dict[str, list[Span]]] = {}
     for event in faults:
-        lane = lanes.setdefault(event.node if by_node else event.action, {"heal": [], "fault": []})
+        name = event.node if by_node and event.role != "machine" else event.action
+        lane = lanes.setdefault(name, {"heal": [], "fault": []})
         end_x = get_x(math.inf if event.end_seconds is None else event.end_seconds)
         span = _make_span(get_x(event.begin_seconds), end_x, "fault", describe_fault(event))
         lane["fault"].append(span)

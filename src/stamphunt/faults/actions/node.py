@@ -28,6 +28,8 @@ from stamphunt.runtime.disk import QUOTA_FILE
 from stamphunt.targets.protocol import Target
 
 _RESTART_TIMEOUT_SECONDS = 30.0  # for each attempt to undo a fault
+# Long enough that a write is in progress at most power losses, also at ten writes per second.
+_SYNC_STALL_SECONDS = 0.15
 
 
 class NodeFaults:
@@ -91,6 +93,7 @@ class NodeFaults:
             self._active[order.id] = order
             if action == "power_loss" and self._emulates_power_loss:
                 await asyncio.to_thread(disk_faults.stall_syncs, self._directory)
+                await asyncio.sleep(_SYNC_STALL_SECONDS)
             if action in DOWN_ACTIONS:
                 await self._processes.kill(self._get_names(order))
             elif action == "pause":

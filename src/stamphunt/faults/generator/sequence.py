@@ -31,8 +31,10 @@ _MIN_OUTAGE_SECONDS = 0.01
 _OVERLAP_SECONDS = 0.1  # by which a fault outlasts the planned start of a step during it
 _RETURN_FRACTION = 0.01  # of the heal window: the longest delay of an "at_return" step
 _MAX_DAMAGED_BYTES = 4 * MIB
-# These change how a server's other faults play out, so they last long enough to meet them.
-_CONDITION_ACTIONS = ("fill_disk", "slow_disk")
+# These have little effect when they are short. The store notices a silent server only after a
+# timeout, and a full or slow disk matters most when it meets another fault.
+_LONG_ACTIONS = ("pause", "partition", "fill_disk", "slow_disk")
+_LONG_PROBABILITY = 0.85
 # The open faults of a server under which an action cannot be carried out.
 _BLOCKING_ACTIONS = {
     "command": {"kill", "pause", "wipe_disk", "power_loss", "partition", "command", "fill_disk"},
@@ -219,8 +221,8 @@ class FaultSequence:
     def _draw_duration(self, step: StepClass) -> float:
         if step.action == "command":  # the fault lasts for as long as the command runs
             duration = 0.0
-        elif step.action in _CONDITION_ACTIONS:
-            duration = self._random.uniform(0.25, 1) * self._context.max_outage
+        elif step.action in _LONG_ACTIONS and self._random.random() < _LONG_PROBABILITY:
+            duration = self._random.uniform(0.5, 1) * self._context.max_outage
         else:
             duration = self._draw_outage()
         if not self.is_finished and self._timing == "during_fault":
@@ -269,7 +271,8 @@ class FaultSequence:
                 assert state.placement is not None  # the safety check needs it
                 keys["damage"] = self._random.choice(capabilities.damages)
                 block_count = _MAX_DAMAGED_BYTES // context.spec.layout.block_size
-                if keys["damage"] != "roll_back":  # which changes only the blocks that are written
+                # A large range meets reads, writes and heals. A roll-back needs the writes.
+                if keys["damage"] != "roll_back" and self._random.random() < 0.5:
                     block_count = round(self._draw_log_uniform(1, block_count))
                 keys |= state.placement.draw_range([self.servers], block_count, self._random)
         return keys

@@ -14,7 +14,7 @@ from stamphunt.model.fault_coverage import (
 from stamphunt.model.fault_settings import DESTRUCTIVE_ACTIONS
 
 # The weights before any feedback. A crash runs more recovery code than a slow disk does.
-_ACTION_WEIGHTS = {"kill": 3, "power_loss": 3, "slow_disk": 1, "command": 1}
+_ACTION_WEIGHTS = {"kill": 3, "power_loss": 4, "slow_disk": 1}
 _DEFAULT_ACTION_WEIGHT = 2
 _FIRST_RELATIONS: dict[Relation, int] = {"any": 4, "primary": 3, "all": 1}
 _LATER_RELATIONS: dict[Relation, int] = {"same": 3, "peer": 2, "primary": 2, "last_up": 1, "all": 1}
@@ -32,6 +32,8 @@ _DURABLE_COMMIT_STEPS = (
     StepClass("wipe_disk", "any", "first"),
 )
 _DURABLE_COMMIT_WEIGHT = 1e6
+# After any other step, a heal from an intact member hides what a server's own recovery got wrong.
+_TOTAL_POWER_LOSS_FACTOR = 5
 _UNTRIED_ACTION_FACTOR = 20  # so that even a short run has every action
 
 
@@ -78,6 +80,8 @@ class StepWeights:
         relations = _LATER_RELATIONS if earlier_steps else _FIRST_RELATIONS
         weight: float = _ACTION_WEIGHTS.get(step.action, _DEFAULT_ACTION_WEIGHT)
         weight *= relations[step.relation] * _LATER_TIMINGS.get(step.timing, 1)
+        if (step.action, step.relation) == ("power_loss", "all"):
+            weight *= _TOTAL_POWER_LOSS_FACTOR
         if self._prefers_uncovered:
             weight /= (1 + count) * (1 + self._prefix_counts[*earlier_steps, step])
             weight *= 1 if step.action in self._tried_actions else _UNTRIED_ACTION_FACTOR
