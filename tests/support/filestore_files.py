@@ -99,7 +99,7 @@ class FileLoad:
         """Return the directories whose replicas differ, or have a content that is not legal."""
         cluster, wrong = self._cluster, set()
         for directory, legal_trees in self._legal_trees.items():
-            servers = await cluster.target.locate_file(directory)
+            servers = list((await cluster.target.locate_file(directory)).servers)
             roots = [cluster.directory / f"server-{index}/files" for index in servers]
             try:
                 trees = [read_tree(root / directory) for root in roots]

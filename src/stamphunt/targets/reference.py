@@ -28,6 +28,7 @@ from stamphunt.filestore.topology import (
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.model.placement import Placement
 from stamphunt.model.scenario import Contract, Scenario
+from stamphunt.model.scripted_files import FILE_OPERATIONS, FileLocation, FileOperation
 from stamphunt.runtime.context import NodeContext
 from stamphunt.targets.directory import DirectoryReplicaReader
 from stamphunt.targets.protocol import ReplicaReader, Service, Target
@@ -64,6 +65,8 @@ class ReferenceTarget(Target):
             confirms_fences=True,
             min_durable_copies=MIN_IN_SYNC_COUNT,
             repairs_corruption=repairs_corruption,
+            metadata_cache_window=0.0,
+            sync_reports_loss=True,
         )
 
     @classmethod
@@ -123,13 +126,17 @@ class ReferenceTarget(Target):
         await session.connect()
         return session
 
+    @classmethod
+    def get_file_operations(cls, scenario: Scenario) -> Sequence[FileOperation]:
+        return FILE_OPERATIONS
+
     async def open_file_session(self, client_index: int, session_id: int) -> ReferenceFileSession:
         host_index = client_index % self.context.spec.scenario.workload.host_count
         return ReferenceFileSession(self.context.network, self._topology, host_index, session_id)
 
-    async def locate_file(self, path: str) -> list[int]:
+    async def locate_file(self, path: str) -> FileLocation:
         load = partial(self._memberships.load_membership, self._topology.get_path_group(path))
-        return (await retry_until_available(load)).servers
+        return FileLocation(tuple(sorted((await retry_until_available(load)).servers)))
 
     def open_replica(self, server_index: int) -> ReplicaReader:
         return DirectoryReplicaReader(self.context.disk.directory / FILES_DIRECTORY)

@@ -46,6 +46,9 @@ class ReferenceFileSession:
     async def open_file(self, path: str) -> "ReferenceFile":
         return ReferenceFile(self, path, await self.get_size(path))
 
+    async def read_file(self, path: str, offset: int, length: int) -> bytes:
+        return await ReferenceFile(self, path, 0).read(offset, length)
+
     async def get_size(self, path: str) -> int:
         return (await self.send_request(FileRequest("stat", path))).size
 
@@ -65,6 +68,9 @@ class ReferenceFileSession:
 
     async def remove_directory(self, path: str) -> None:
         await self.send_request(FileRequest("remove_directory", path))
+
+    async def sync_directory(self, path: str) -> None:
+        """Names are durable already."""
 
     def close(self) -> None:
         self._client.close()
