@@ -48,6 +48,7 @@ class CephFsTarget(ExtentTarget, MountClientTarget):
             heal_window=_HEAL_WINDOW_SECONDS,
             replica_count=pool.size,
             min_durable_copies=pool.min_size,
+            atomic_append=False,  # a write that spans objects is not atomic
         )
 
     @classmethod
@@ -73,6 +74,11 @@ class CephFsTarget(ExtentTarget, MountClientTarget):
             else UNKNOWN_EXTENT
             for file_index, object_index in extents
         ]
+
+    async def locate_first_extent(self, path: str) -> ExtentLocation:
+        inode = (await run_in_thread((self.mounts[0] / path).stat)).st_ino
+        layout, osd_map = await self._get_layout(), await self._query_osd_map()
+        return locate_object(osd_map, layout, f"{inode:x}.{0:08x}")
 
     def open_server(self, server_name: str) -> ObjectReader:
         options: CephFsOptions = self.options

@@ -15,6 +15,7 @@ from stamphunt.model.placement import (
     ExtentState,
 )
 from stamphunt.model.scenario import Contract, Scenario
+from stamphunt.model.scripted_files import FILE_OPERATIONS, FileOperation
 from stamphunt.targets.directory import require_own_directory
 from stamphunt.targets.extents import ExtentTarget
 from stamphunt.targets.moosefs.chunks import ChunkReader, list_locked_directories
@@ -22,6 +23,7 @@ from stamphunt.targets.moosefs.master import CHUNK_SIZE, FileChunks, query_chunk
 from stamphunt.targets.mounted import AbsolutePath, MountClientTarget, MountOptions
 from stamphunt.targets.registry import get_options
 from stamphunt.targets.store_queries import query_in_threads
+from stamphunt.targets.threaded import run_in_thread
 
 # The master visits each chunk once per CHUNKS_LOOP_MIN_TIME, 300 s by default. It may delete an
 # outdated copy on one visit, and replace it on the next.
@@ -55,6 +57,7 @@ class MooseFsTarget(ExtentTarget, MountClientTarget):
             replica_count=replica_count,
             min_durable_copies=1,  # a write is acknowledged as long as one copy is left
             repairs_corruption=True,  # a copy with a wrong checksum is replaced
+            atomic_append=False,  # the size is at the master, and the bytes are at the chunkservers
         )
 
     @classmethod
@@ -86,6 +89,15 @@ class MooseFsTarget(ExtentTarget, MountClientTarget):
             self._get_location(files[path], item.extent_index) if path in files else UNKNOWN_EXTENT
             for path, item in zip(extent_paths, extents, strict=True)
         ]
+
+    @classmethod
+    def get_file_operations(cls, scenario: Scenario) -> Sequence[FileOperation]:
+        return [name for name in FILE_OPERATIONS if name != "punch_hole"]
+
+    async def locate_first_extent(self, path: str) -> ExtentLocation:
+        file = self.mounts[0] / path
+        await run_in_thread(file.stat)  # mfsfileinfo has no exit code for an absent file
+        return self._get_location((await run_in_thread(lambda: query_chunks([file])))[file], 0)
 
     def open_server(self, server_name: str) -> ChunkReader:
         if directories := self._get_directories(server_name):
