@@ -2,19 +2,17 @@
 
 import asyncio
 import os
-import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
 
+from stamphunt.runtime.commit_runner import CommitRunner
 from stamphunt.runtime.disk import Disk, File
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
 
 _THREAD_COUNT = 4
-_MAX_INLINE_COMMIT_SECONDS = 0.003
-_MAX_COMMIT_SAMPLE_SECONDS = 1.0
 
 
 class Volume:
@@ -23,9 +21,8 @@ class Volume:
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
         self._directory = disk.directory / "journal"
-        self._commit_executor = ThreadPoolExecutor(1)
+        self._commit_runner = CommitRunner()
         self._executor = ThreadPoolExecutor(_THREAD_COUNT)
-        self._mean_commit_seconds = _MAX_INLINE_COMMIT_SECONDS
 
     def run(self, function: Callable[[*Arguments], T], *arguments: *Arguments) -> asyncio.Future[T]:
         return asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
@@ -33,22 +30,7 @@ class Volume:
     async def run_commit(
         self, function: Callable[[*Arguments], None], *arguments: *Arguments
     ) -> None:
-        """Run on the event loop while commits are fast, else on a thread reserved for commits.
-
-        Handing the GIL to a thread and back takes longer than a fast disk's fdatasync; see
-        journal/speed-journal.md. If a fast disk stalls, the node is silent as if it were paused.
-        """
-
-        def time_commit() -> None:
-            started_at = time.monotonic()
-            function(*arguments)
-            seconds = min(time.monotonic() - started_at, _MAX_COMMIT_SAMPLE_SECONDS)
-            self._mean_commit_seconds += (seconds - self._mean_commit_seconds) / 16
-
-        if self._mean_commit_seconds < _MAX_INLINE_COMMIT_SECONDS:
-            time_commit()
-        else:
-            await asyncio.get_running_loop().run_in_executor(self._commit_executor, time_commit)
+        await self._commit_runner.run_commit(function, *arguments)
 
     def open_file(self, name: str, create: bool = False) -> File:
         path = self._directory / name
