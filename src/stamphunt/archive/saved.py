@@ -12,6 +12,7 @@ from stamphunt.archive.explain import explain_saved_block
 from stamphunt.archive.export import export_history
 from stamphunt.archive.replay import replay_shards
 from stamphunt.archive.saved_shard import open_saved_run
+from stamphunt.archive.script_logs import SavedScriptLogs
 from stamphunt.findings.ledger import FindingLedger, summarize_finding
 from stamphunt.findings.notes import decode_note, partition_violations, summarize_violations
 from stamphunt.findings.pair_set import PairSet
@@ -63,9 +64,12 @@ def check_saved_run(run_directory: Path, consistency: Consistency | None = None)
         is_same_contract = consistency == spec.contract.consistency
         for events, noted in [(log, _merge_notes(ledger, log, is_same_contract)) for log in logs]:
             _merge_violations(spec.layout, ledger, events, noted)
+    script_logs = SavedScriptLogs(run_directory, spec)
+    script_logs.judge_logs(ledger)
 
     evidence = _load_evidence(run_directory, spec)
     gaps = [gap for replay in replays for gap in replay.evidence_gaps]
+    gaps += script_logs.gaps.values()
     history = evidence.history or HistoryEvidence()
     verdict, reasons = decide_verdict(
         spec,

@@ -4,6 +4,7 @@ from stamphunt.audit.auditor import Auditor
 from stamphunt.audit.evidence.investigator import Investigator
 from stamphunt.coordinator.load_recorder import LoadRecorder
 from stamphunt.coordinator.monitor import MachineMonitor
+from stamphunt.coordinator.scripted_files import ScriptedFiles
 from stamphunt.coordinator.watchdog import Watchdog
 from stamphunt.coordinator.writers import WriterReaper
 from stamphunt.faults.injector import FaultInjector
@@ -41,6 +42,7 @@ class Components:
                 context.spec, history, timeline, investigator.get_servers
             ),
         )
+        self.files = ScriptedFiles(context, journal, self.collector, timeline)
         self.auditor = Auditor(
             context, history, self.collector, investigator, timeline, is_durable=not is_verify
         )

@@ -81,6 +81,7 @@ class EvidenceCollector:
             faults=faults,
             probes=self._probes,
             audit=self._audit,
+            files=components.files.final_evidence,
         )
 
     def build_fault_evidence(self) -> FaultEvidence | None:

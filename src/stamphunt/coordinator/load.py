@@ -31,6 +31,7 @@ class LoadDriver:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._controller.run())
             group.create_task(components.reaper.run())
+            group.create_task(components.files.follow_logs())
             await components.recorder.run(self._controller, lambda: self._state.phase == "load")
 
     async def wait_for_clients(self) -> None:
@@ -45,6 +46,7 @@ class LoadDriver:
         def get_elapsed_seconds() -> float:
             return self._state.get_seconds_between("load", "drain", components.timeline.get_time())
 
+        components.files.begin_load()
         while (elapsed := get_elapsed_seconds()) < scenario.duration:
             if finish_request.exists():
                 break
@@ -54,13 +56,17 @@ class LoadDriver:
             if is_lagging:
                 components.recorder.add_paused_seconds(get_elapsed_seconds() - elapsed)
         self._controller.set_load(None, False)
+        components.files.begin_drain()
 
     async def drain_hosts(self) -> DrainEvidence:
         """Return once every client host has journaled all of its results, or is lost."""
-        timeline = self._components.timeline
+        timeline, files = self._components.timeline, self._components.files
         self._controller.begin_drain()
+        files.begin_drain()
         while True:
-            self.undrained_hosts = self._controller.get_undrained_hosts()
+            self.undrained_hosts = (
+                files.get_undrained_hosts() | self._controller.get_undrained_hosts()
+            )
             lost_hosts = await select_lost_hosts(self._context, timeline, self.undrained_hosts)
             if len(lost_hosts) == len(self.undrained_hosts):
                 break

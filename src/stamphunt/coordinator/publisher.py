@@ -198,7 +198,7 @@ class Publisher:
             *components.monitor.get_warnings(),
             *describe_unconfirmed_faults(events),
         ]
-        return structs.replace(
+        verdict = structs.replace(
             self._template,
             verdict=outcome,
             reasons=reasons,
@@ -221,6 +221,7 @@ class Publisher:
             sample=components.recorder.sample if state.phase == "load" else None,
             warnings=warnings[:_MAX_LISTED_ITEMS],
         )
+        return components.files.add_counts(verdict)
 
     def _get_phase_progress(self, load_seconds: float) -> tuple[float, float | None]:
         """Return the completed fraction of the phase, and the seconds that are left of it."""

@@ -98,6 +98,7 @@ class StepRunner:
             case Step.CLOSE_WRITERS:
                 await components.monitor.stop_clients()
                 await components.reaper.settle_writers()
+                await components.files.finish_judging()
             case Step.HEAL:
                 await asyncio.sleep(0)  # the activity FINAL_AUDIT starts
                 while (audit := components.auditor.get_progress()).is_waiting_for_heal_window:
@@ -108,6 +109,7 @@ class StepRunner:
                 async with run_in_background(self._inject_faults("final_audit")):
                     await self._audit_ended.wait()
                 self._evidence.record_audit()
+                await components.files.audit_files()
             case Step.JUDGE:
                 await self._judge_last_records()
             case Step.PROBE:
@@ -157,7 +159,8 @@ class StepRunner:
                 return _list_causes([f"client host {host}: {cause}" for host, cause in hosts])
             case Step.HEAL | Step.AUDIT:
                 audit = self._publisher.audit_progress
-                marker = audit.fraction, audit.blocks_read_back, finding_count
+                script_count = components.files.get_evidence().scripts_audited
+                marker = audit.fraction, audit.blocks_read_back, script_count, finding_count
                 return _list_causes(
                     [*filter(None, [audit.waiting_for]), *audit.pending_reasons]
                 )._replace(marker=marker)
@@ -205,6 +208,7 @@ class StepRunner:
 
     async def _archive_history(self) -> None:
         try:
+            await self._components.files.save_logs()
             is_complete = await self._saver.save_history()
         except ArchiveError as error:
             self._publisher.amend_verdict(

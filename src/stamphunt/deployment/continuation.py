@@ -52,9 +52,9 @@ def plan_continuation(spec: RunSpec, earlier_directory: Path) -> RunSpec:
                 f"--continue-from cannot change {key}: it is {value!r}, "
                 f"but was {expected[key]!r} in {earlier_directory}"
             )
-    return structs.replace(
-        spec, layout=earlier.layout, continuation_index=earlier.continuation_index + 1
-    )
+    script_shard_count = max(spec.layout.script_shard_count, earlier.layout.script_shard_count)
+    layout = structs.replace(earlier.layout, script_shard_count=script_shard_count)
+    return structs.replace(spec, layout=layout, continuation_index=earlier.continuation_index + 1)
 
 
 def copy_earlier_run(earlier_directory: Path, directory: Path, spec: RunSpec) -> None:

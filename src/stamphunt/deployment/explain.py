@@ -3,11 +3,32 @@
 from pathlib import Path
 
 from stamphunt.archive.saved import explain_saved_block, resolve_address
+from stamphunt.archive.script_logs import SavedScriptLogs, ScriptSearch
+from stamphunt.audit.files.worker import read_log_page
 from stamphunt.deployment.queries import locate_live_run, query_run
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge.client import HistoryClient
+from stamphunt.judge.files.identity import ScriptPath
 from stamphunt.model.explanation import BlockExplanation
+from stamphunt.model.scripted_files import ScriptExplanation
+from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.run_directory import read_spec
+
+
+def explain_scripted_file(location: Path, path: ScriptPath) -> ScriptExplanation:
+    async def search_journal(context: NodeContext) -> ScriptExplanation:
+        journal, search = JournalClient(context), ScriptSearch(context.spec, path)
+        for shard in context.spec.layout.script_shards:
+            position, is_last = 0, False
+            while not is_last:
+                page = await read_log_page(journal, shard, position)
+                search.scan_messages(page.messages)
+                position, is_last = page.next_position, page.is_last
+        return search.build_explanation()
+
+    if (run := locate_live_run(location)) is None:
+        return SavedScriptLogs(location, read_spec(location)).explain_file(path)
+    return query_run(run, search_journal)
 
 
 def explain_block(location: Path, file: str, block: int) -> BlockExplanation:

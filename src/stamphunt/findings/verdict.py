@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from stamphunt.findings.file_verdict import describe_tested_operations, list_file_shortfalls
 from stamphunt.model.evidence import (
     FaultEvidence,
     HistoryEvidence,
@@ -36,6 +37,9 @@ def decide_verdict(spec: RunSpec, evidence: RunEvidence) -> tuple[Outcome, list[
     ]
     failures = [*evidence.checker_failures, *(evidence.history.gaps if evidence.history else [])]
     pending = [*(evidence.audit.pending_reasons if evidence.audit else [])]
+    if evidence.files:
+        failures += evidence.files.gaps
+        pending += evidence.files.pending_reasons
     shortfalls = describe_unclassified(groups) + [
         f"{group.unattributed_count:,} of the waived {group.describe_cause()} were only counted, "
         "so they may not result from the waiver's fault action"
@@ -47,8 +51,8 @@ def decide_verdict(spec: RunSpec, evidence: RunEvidence) -> tuple[Outcome, list[
     else:
         pending.insert(0, _PHASE_REASONS[evidence.phase])
     # Any other reason also explains why later evidence was not collected.
-    reasons = [*findings, *failures, *shortfalls, *pending] or _list_absent_parts(evidence)
-    notes = [*_list_omissions(spec, evidence), *waived]
+    reasons = [*findings, *failures, *shortfalls, *pending] or _list_absent_parts(spec, evidence)
+    notes = [*_list_omissions(spec, evidence), *describe_tested_operations(spec, evidence), *waived]
     if not reasons:
         return "pass", [_describe_pass(spec, evidence, bool(waived)), *notes]
     if findings:
@@ -68,7 +72,7 @@ def count_planned_writes(workload: WorkloadSettings, load_seconds: float) -> flo
     )
 
 
-def _list_absent_parts(evidence: RunEvidence) -> list[str]:
+def _list_absent_parts(spec: RunSpec, evidence: RunEvidence) -> list[str]:
     parts: dict[str, object] = {
         "that every journaled record was judged": evidence.history,
         "that the final audit has ended": evidence.audit,
@@ -80,6 +84,8 @@ def _list_absent_parts(evidence: RunEvidence) -> list[str]:
             "that the faults were carried out": evidence.faults,
             "that the store served requests after its last fault": evidence.probes,
         }
+    if spec.layout.script_shard_count:
+        parts["that the scripted files were judged and audited"] = evidence.files
     return [f"there is no evidence {claim}" for claim, part in parts.items() if part is None]
 
 
@@ -90,6 +96,7 @@ def _list_shortfalls(scenario: Scenario, evidence: RunEvidence) -> Iterator[str]
     if evidence.history and evidence.load:
         yield from _list_load_shortfalls(scenario, evidence.history, evidence.load)
         yield from _list_order_shortfalls(scenario.verdict, evidence.history, evidence.load)
+    yield from list_file_shortfalls(scenario, evidence)
     if evidence.drain and (names := evidence.drain.unkillable_processes):
         yield (
             f"{len(names):,} process(es) did not exit after SIGKILL, so their calls to the store "

@@ -52,7 +52,7 @@ class LogChunk(NamedTuple):
 
 class JournalClient:
     def __init__(self, context: NodeContext) -> None:
-        shard_count = context.spec.layout.shard_count
+        shard_count = context.spec.layout.journal_shard_count
         stall_timeout = AdaptiveTimeout(_STALL_SECONDS / 2, _STALL_SECONDS)
         self._shards = [_ShardClient(context, shard, stall_timeout) for shard in range(shard_count)]
 

@@ -53,7 +53,7 @@ class JournalNode:
         self.peers = Peers(context, settings, self._get_status)
         self.shards = [
             Shard(index, context.metadata, self.replica, self.peers, settings)
-            for index in range(context.spec.layout.shard_count)
+            for index in range(context.spec.layout.journal_shard_count)
         ]
         self._repairer = Repairer(self.shards, self.replica, volume, self.peers, settings)
         self._register_client_handlers()

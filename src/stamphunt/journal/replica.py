@@ -42,8 +42,8 @@ class Replica:
         self.chunks = ChunkStore(volume, layout.run_id, settings.chunk_records)
         self.is_open = False
         self.commit_count = 0
-        self._locked_epochs = [0] * layout.shard_count
-        self._chunk_locks = [asyncio.Lock() for _ in range(layout.shard_count)]
+        self._locked_epochs = [0] * layout.journal_shard_count
+        self._chunk_locks = [asyncio.Lock() for _ in range(layout.journal_shard_count)]
         self._latest_tails: dict[int, Tail] = {}  # by shard; written by this incarnation
         self._tails: list[Tail] = []  # open, or with records that are not in chunk files
         self._unwritten: dict[Tail, None] = {}

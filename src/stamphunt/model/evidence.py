@@ -9,6 +9,7 @@ from msgspec import Struct, field
 
 from stamphunt.model.findings import FindingGroup
 from stamphunt.model.run import FORMAT_VERSION
+from stamphunt.model.scripted_files import FileEvidence
 from stamphunt.model.verdict import RunPhase
 
 
@@ -115,3 +116,4 @@ class RunEvidence(Struct, kw_only=True):
     faults: FaultEvidence | None = None
     probes: ProbeEvidence | None = None
     audit: AuditEvidence | None = None
+    files: FileEvidence | None = None  # present once the scripted files are judged and audited

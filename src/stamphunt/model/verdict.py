@@ -33,6 +33,10 @@ class Counts(Struct, kw_only=True):
     replica_blocks_holes: int = 0
     replica_blocks_pending: int = 0
     operations_without_outcome: int = 0  # lost with their client host
+    file_steps_acknowledged: int = 0
+    file_steps_failed: int = 0  # refused, answered with an error, or timed out
+    file_observations_judged: int = 0
+    file_scripts_audited: int = 0
     faults_healed: int = 0  # server faults that missed writes, and whose replicas then matched
 
 
@@ -61,6 +65,7 @@ class Coverage(Struct, kw_only=True):
     audit_round_count: int = 0
     audit_traffic_bytes: int = 0
     faults_with_effect: int = 0
+    file_operations: list[str] = []  # those of which the store acknowledged a step
 
 
 class Sample(Struct, kw_only=True):

@@ -139,6 +139,9 @@ def describe_verdict(verdict: Verdict) -> list[str]:
         "Replica blocks": f"{counts.replica_blocks_verified:,} verified, "
         f"{counts.replica_blocks_holes:,} in holes, "
         f"{counts.replica_blocks_pending:,} pending",
+        "Scripted files": f"{counts.file_steps_acknowledged:,} steps acknowledged, "
+        f"{counts.file_steps_failed:,} failed; {counts.file_observations_judged:,} observations "
+        f"judged; {counts.file_scripts_audited:,} scripts audited",
         "Coverage": f"{format_fraction(coverage.checked_write_fraction)} of the acknowledged "
         "writes were checked before an overwrite",
         "Faults": f"{fault_count:,} recorded, {coverage.faults_with_effect:,} hit servers "
@@ -149,6 +152,8 @@ def describe_verdict(verdict: Verdict) -> list[str]:
     if not (counts.block_writes_acknowledged or "load" in verdict.phase_begin_seconds):
         for label in ("Block writes", "Block reads", "Coverage"):  # there was no load
             del rows[label]
+    if not (counts.file_steps_acknowledged or counts.file_scripts_audited):
+        del rows["Scripted files"]
     return [
         *describe_outcome(verdict.verdict, summarize_reasons(verdict)),
         "",
