@@ -42,7 +42,7 @@ def main():
         is_unproven = result.plan.defect != "read_only" and result.outcome not in ("pass", "fail")
         stops = [f"stopped: {reason}" for reason in result.stop_reasons]
         for text in stops + (result.reasons if is_unproven else []):
-            text = re.sub(r"/dev/shm/\S+|[0-9][0-9a-f,.]*", "N", text)[:150]
+            text = re.sub(r"/\S+|[0-9][0-9a-f,.]*", "N", text)[:150]
             texts.setdefault(text, index)
             text_counts[text] += 1
     for text, count in text_counts.most_common():

@@ -1,4 +1,4 @@
-"""Whole runs that find nothing wrong, but must not pass, hang or invent findings."""
+"""Whole runs with incomplete evidence, which must not pass, hang or invent findings."""
 
 import json
 import os
@@ -10,6 +10,7 @@ import pytest
 
 from tests.support.degraded_store import create_environment
 from tests.support.runs import Run, run_command
+from tests.support.verdicts import create_fault
 
 # The fault is last, so only the closing probes can tell whether the store recovers from it.
 LAST_FAULT = {"at": "1s", "action": "kill", "nodes": [2], "duration": "1s"}
@@ -34,6 +35,26 @@ def test_store_that_does_not_serve_is_inconclusive(mode, faults, expected_text, 
     assert not faults or "| waiting for the closing probes (" in run.log_path.read_text()
     result = json.loads(run_command("check", run.directory, "--json").stdout)
     assert (result["verdict"], result["reasons"]) == ("inconclusive", verdict["reasons"])
+
+
+def test_corrupt_reads_during_a_journal_outage_at_the_end_of_the_load_are_reported(tmp_path):
+    fault = create_fault("checker", "kill", [0, 1], "2.7s", "12s", process="journal")
+    settings = SHORT_RUN | {"target": {"adapter": "degraded"}, "faults": [fault]}
+    settings["workload"] = {"prefill_fraction": 0}
+    environment = create_environment(tmp_path, "corrupt_reads_during_fault")
+    with Run(tmp_path, environment=environment).start_scenario(settings) as run:
+        run.wait_for_verdict("fail")
+    assert {item["kind"] for item in run.read_findings()} == {"corrupt_block"}
+
+
+def test_run_that_missed_many_of_its_faults_is_inconclusive(tmp_path):
+    faults = [
+        {"every": "0.2s", "action": "pause", "nodes": [0], "duration": "0.1s"},
+        create_fault("coordinator", "pause", [0], "1s", "4s"),
+    ]
+    with Run(tmp_path).start_scenario(SHORT_RUN | {"duration": "7s", "faults": faults}) as run:
+        verdict = run.wait_for_verdict("inconclusive")
+    assert "planned faults were carried out" in " ".join(verdict["reasons"])
 
 
 def test_process_that_keeps_crashing_at_the_start_is_named(tmp_path):

@@ -1,7 +1,11 @@
-"""The reference store behind a layer that fails requests, but never returns wrong data."""
+"""The reference store behind a layer that fails requests or corrupts replies."""
 
+import asyncio
 import os
 import random
+import time
+from functools import partial
+from pathlib import Path
 
 import numpy as np
 
@@ -9,6 +13,7 @@ from stamphunt.targets.protocol import BlockStatus, Service
 from stamphunt.targets.reference import ReferenceTarget
 from tests.support.namespaces import REPOSITORY
 
+_DIRECTORY_VARIABLE = "STAMPHUNT_TEST_DIRECTORY"
 _MODE_VARIABLE = "STAMPHUNT_TEST_DEGRADATION"
 
 
@@ -20,7 +25,12 @@ def create_environment(directory, mode=""):
         f"[stamphunt.adapters]\ndegraded = {__name__}:DegradedTarget\n"
         f"crashing = {__name__}:CrashingTarget\n"
     )
-    return {**os.environ, "PYTHONPATH": f"{package.parent}:{REPOSITORY}", _MODE_VARIABLE: mode}
+    return {
+        **os.environ,
+        "PYTHONPATH": f"{package.parent}:{REPOSITORY}",
+        _MODE_VARIABLE: mode,
+        _DIRECTORY_VARIABLE: str(directory),
+    }
 
 
 class DegradedTarget(ReferenceTarget):
@@ -31,7 +41,9 @@ class DegradedTarget(ReferenceTarget):
 
         def submit_batch(batch, on_complete):
             status = self._select_failure(batch, client_index, placement, generator)
-            if status is None:
+            if os.environ[_MODE_VARIABLE] == "corrupt_reads_during_fault":
+                submit_to_store(batch, partial(self._delay_reply, batch, on_complete))
+            elif status is None:
                 submit_to_store(batch, on_complete)
             else:
                 batch.statuses[:] = status
@@ -40,9 +52,25 @@ class DegradedTarget(ReferenceTarget):
         session.submit = submit_batch
         return session
 
+    def _delay_reply(self, batch, on_complete, indexes):
+        def complete_requests():
+            if self.context.name.startswith("client-") and self._get_fault_age() > 0.3:
+                for index in indexes[~batch.is_write[indexes]]:
+                    batch.buffer[
+                        batch.offsets[index] * self.context.spec.layout.block_size + 99
+                    ] ^= 1
+            on_complete(indexes)
+
+        asyncio.get_running_loop().call_later(0.6, complete_requests)
+
+    def _get_fault_age(self):
+        """Return the seconds since a fault last changed its state, or 0 before the first."""
+        paths = Path(os.environ[_DIRECTORY_VARIABLE]).glob("run/faults/*.json")
+        return min((time.time() - path.stat().st_mtime for path in paths), default=0)
+
     def _select_failure(self, batch, client_index, placement, generator):
         is_load = self.context.name.startswith("client-")
-        is_after_fault = any(self.context.machine_directory.glob("faults/*.json"))
+        is_after_fault = self._get_fault_age() > 0
         match os.environ[_MODE_VARIABLE]:
             case "no_write_after_fault" if is_after_fault and batch.is_write.any():
                 return BlockStatus.UNKNOWN

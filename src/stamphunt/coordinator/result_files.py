@@ -8,6 +8,7 @@ from pathlib import Path
 
 from msgspec import structs
 
+from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.evidence import RunEvidence
 from stamphunt.model.output_files import (
     EVIDENCE_FILE,
@@ -57,7 +58,8 @@ class ResultFiles:
         """Keep the progress line current while the run's state cannot be loaded."""
         while True:
             await asyncio.sleep(_WAIT_INTERVAL_SECONDS)
-            self.write_status(structs.replace(self._read_status(), waiting_for=describe_wait()))
+            with contextlib.suppress(ConfigurationError):
+                self.write_status(structs.replace(self._read_status(), waiting_for=describe_wait()))
 
     def add_reason(self, reason: str) -> None:
         status = self._read_status()

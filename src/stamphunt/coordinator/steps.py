@@ -18,7 +18,7 @@ from stamphunt.coordinator.startup import compare_journal_with_archive
 from stamphunt.coordinator.waived_faults import record_healed_positions
 from stamphunt.model.evidence import DrainEvidence
 from stamphunt.model.process_names import ProcessKind
-from stamphunt.model.verdict import RunPhase
+from stamphunt.model.verdict import ARCHIVE_HAS_GAPS, RunPhase
 from stamphunt.report.verdict_text import join_limited
 from stamphunt.transport.method import ConnectError
 from stamphunt.workload.prefill.control import run_prefill
@@ -215,8 +215,7 @@ class StepRunner:
                 f"the history was not saved: {error}. `stamphunt finish` tries again"
             )
         else:
-            lost = "records were lost after they had been judged, so the saved history has gaps"
-            self._publisher.amend_verdict("" if is_complete else lost)
+            self._publisher.amend_verdict("" if is_complete else ARCHIVE_HAS_GAPS)
 
 
 def _list_causes(causes: list[str]) -> StepProgress:

@@ -39,7 +39,7 @@ from stamphunt.model.output_files import (
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import Scenario
 from stamphunt.model.stored_json import read_json
-from stamphunt.model.verdict import Verdict
+from stamphunt.model.verdict import ARCHIVE_HAS_GAPS, Verdict
 from stamphunt.runtime import run_directory as files
 from stamphunt.targets.registry import load_adapter
 
@@ -169,4 +169,6 @@ def _is_run_complete(directory: Path, spec: RunSpec) -> bool:
     """Return whether the run has written its verdict and saved its history."""
     if not files.has_final_verdict(directory):
         return False
-    return not files.read_verdict(directory).archive_error or has_saved_history(directory, spec)
+    if files.read_verdict(directory).archive_error not in ("", ARCHIVE_HAS_GAPS):
+        return False
+    return has_saved_history(directory, spec) or not spec.scenario.checker.copy_history

@@ -9,6 +9,7 @@ repeats that count.
 """
 
 import asyncio
+import os
 import sqlite3
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -25,6 +26,7 @@ from stamphunt.model.errors import ConfigurationError
 
 T = TypeVar("T")
 
+_MAX_PATH_BYTES = 512 - len("-journal")
 _ENVIRONMENT_ERROR_CODES = (
     sqlite3.SQLITE_BUSY,
     sqlite3.SQLITE_CANTOPEN,
@@ -49,8 +51,13 @@ class SqliteStore:
     def __init__(self, path: Path) -> None:
         """Raises MetadataDamagedError."""
         self._witness = VersionWitness(path.with_suffix(".version"))
-        self._writer = sqlite3.connect(path, check_same_thread=False)
+        if (length := len(os.fsencode(path.resolve()))) > _MAX_PATH_BYTES:
+            raise ConfigurationError(
+                f"the path of {path.name} has {length} characters, but SQLite allows "
+                f"{_MAX_PATH_BYTES}; use a shorter output directory"
+            )
         try:
+            self._writer = sqlite3.connect(path, check_same_thread=False)
             self._writer.executescript(_SCHEMA)
             self._verify_contents(str(path))
         except sqlite3.DatabaseError as error:

@@ -16,6 +16,7 @@ Outcome = Literal["pass", "fail", "pending", "inconclusive"]
 RunPhase = Literal["starting", "prefill", "load", "drain", "heal_window", "final_audit", "done"]
 
 EXIT_CODES: dict[Outcome, int] = {"pass": 0, "fail": 1, "pending": 3, "inconclusive": 3}
+ARCHIVE_HAS_GAPS = "the saved history has gaps, because the journal has lost records"
 ARCHIVE_PENDING = "the history has not been saved yet"
 
 

@@ -27,7 +27,7 @@ def run_plans(plans, removed_fix=None, process_count=1, log_path=None):
 
 
 def _run_plan(plan):
-    with tempfile.TemporaryDirectory(dir="/dev/shm", prefix="stamphunt-") as directory:
+    with tempfile.TemporaryDirectory(prefix="stamphunt-") as directory:
         return SimulatedRun(plan, Path(directory)).run()
 
 

@@ -172,7 +172,9 @@ class SimulatedRun:
         has_wrong_data = store.has_shown_defect and self._plan.defect != "read_only"
         if verdict.finding_count > has_wrong_data:
             return "a false finding"
-        if has_wrong_data and verdict.verdict != "fail":
+        # A client's observation must be reported. Stored damage may stay beyond the audit's reach.
+        outcomes = ("fail", "pending") if self._plan.defect == "flipped_bit" else ("fail",)
+        if has_wrong_data and verdict.verdict not in outcomes:
             return "the defect was missed"
         if self._plan.defect == "read_only" and verdict.verdict == "pass":
             return "a store that accepts no write passed"

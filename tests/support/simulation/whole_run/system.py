@@ -77,6 +77,7 @@ def replace_system(loop, generator, directory, on_file_operation):
     random.seed(generator.random())
     ThreadPoolExecutor.submit = lambda _, *call: _run_work(Future(), *call)
     threading.Thread.start = lambda thread: loop.run_in_executor(None, thread.run)
+    os.fsync = os.fdatasync = lambda _: None  # no run here loses power
     _release_locks_at_exit()
     _report_file_operations(str(directory), on_file_operation)
 
