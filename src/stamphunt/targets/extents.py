@@ -7,7 +7,8 @@ from typing import Protocol, cast, runtime_checkable
 
 import numpy as np
 
-from stamphunt.model.placement import ExtentId, ExtentLocation, ExtentState, Placement
+from stamphunt.model.placement import HOLE_EXTENT, ExtentId, ExtentLocation, ExtentState, Placement
+from stamphunt.model.scripted_files import FileLocation
 from stamphunt.targets.protocol import ReplicaFile, ReplicaReader, Target
 from stamphunt.targets.server_registry import ServerRegistry
 
@@ -100,6 +101,21 @@ class ExtentTarget(Target):
             extents_per_file,
             np.array(table, np.int64),
             is_exact=len(numbers) == extent_count and not has_unknown,
+        )
+
+    async def locate_first_extent(self, path: str) -> ExtentLocation:
+        """Locate the start of a scripted file. Raises OSError, such as FileNotFoundError."""
+        return HOLE_EXTENT
+
+    async def locate_file(self, path: str) -> FileLocation:
+        try:
+            location = await self.locate_first_extent(path)
+        except FileNotFoundError:
+            return FileLocation()
+        (servers,) = await self.resolve_servers([location])
+        extent_blocks = await self.get_extent_blocks() if location.key else 0
+        return FileLocation(
+            servers, location.key, extent_blocks * self.context.spec.layout.block_size
         )
 
     async def resolve_servers(self, locations: Sequence[ExtentLocation]) -> list[tuple[int, ...]]:
