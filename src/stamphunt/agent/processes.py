@@ -42,6 +42,8 @@ def list_processes(spec: RunSpec) -> Iterator[Process]:
                     yield Process(service.name, index, role, index, is_service=True)
             for kind in kinds:
                 yield Process(kind, index, role, index)
+            if role == "client" and spec.layout.script_shard_count:
+                yield Process("files", index, role, index)
     workload = spec.scenario.workload
     for index in range(workload.client_count):
         yield Process("client", index, "client", index % workload.host_count)

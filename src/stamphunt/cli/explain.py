@@ -3,18 +3,37 @@
 from argparse import Namespace
 
 from stamphunt.cli.output import print_json, print_lines
-from stamphunt.deployment.explain import explain_block
+from stamphunt.deployment.explain import explain_block, explain_scripted_file
+from stamphunt.judge.files.identity import parse_script_path
 from stamphunt.model.explanation import BlockExplanation
-from stamphunt.report.finding_text import format_stamps, list_operations
+from stamphunt.model.scripted_files import ScriptExplanation
+from stamphunt.report.finding_text import format_stamps, list_operations, list_steps
 
 
 def show_block(arguments: Namespace) -> int:
-    explanation = explain_block(arguments.location, arguments.file, arguments.block)
+    explanation: BlockExplanation | ScriptExplanation
+    if path := parse_script_path(arguments.file):
+        explanation = explain_scripted_file(arguments.location, path)
+        lines = describe_script(explanation)
+    else:
+        explanation = explain_block(arguments.location, arguments.file, arguments.block)
+        lines = describe_explanation(explanation)
     if arguments.json:
         print_json(explanation)
     else:
-        print_lines(describe_explanation(explanation))
+        print_lines(lines)
     return 0
+
+
+def describe_script(explanation: ScriptExplanation) -> list[str]:
+    outcome = ": ".join(filter(None, [explanation.outcome, explanation.error]))
+    return [
+        f"{explanation.file}, scripted by {explanation.host} ({outcome})",
+        *(f"May hold: {state}" for state in explanation.legal_states),
+        "",
+        "Steps:",
+        *(f"  {line}" for line in list_steps(explanation.steps)),
+    ]
 
 
 def describe_explanation(explanation: BlockExplanation) -> list[str]:

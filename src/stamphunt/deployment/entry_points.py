@@ -14,6 +14,8 @@ from stamphunt.agent.processes import Process
 from stamphunt.agent.spawner import Event, Failed, Ready, Start
 from stamphunt.archive.service import ArchiveService
 from stamphunt.audit.expected.service import serve_expected_trees
+from stamphunt.audit.files.copies import serve_file_copies
+from stamphunt.audit.files.worker import ScriptLogWorker
 from stamphunt.audit.scanner.readback import serve_readback
 from stamphunt.audit.scanner.replica import serve_scanner
 from stamphunt.audit.worker.service import AuditWorker
@@ -37,6 +39,7 @@ from stamphunt.targets.control import serve_replica_probe, serve_target_control
 from stamphunt.targets.registry import load_adapter
 from stamphunt.targets.spot_reader import SpotReader
 from stamphunt.workload.client import run_client
+from stamphunt.workload.files.process import run_scripted_files
 from stamphunt.workload.prefill.control import serve_prefill
 from stamphunt.workload.relay import run_relay
 
@@ -129,12 +132,15 @@ async def _run_kind(run: MachineRun, process: Process, context: NodeContext, wri
             judges = JudgeService(context)
             serve_expected_trees(context, judges)
             AuditWorker(context)
+            ScriptLogWorker(context)
             ArchiveService(context)
             await judges.run()
         case "relay":
             await run_relay(context)
         case "client":
             await run_client(context, adapter(context), writer)
+        case "files":
+            await run_scripted_files(context, adapter(context))
         case "bulk":
             target = adapter(context)
             serve_target_control(context, target)
@@ -144,5 +150,6 @@ async def _run_kind(run: MachineRun, process: Process, context: NodeContext, wri
             target = adapter(context)
             serve_replica_probe(context, target)
             serve_scanner(context, target)
+            serve_file_copies(context, target)
             SpotReader(context, target)
     await asyncio.Event().wait()

@@ -41,7 +41,24 @@ def plan_layout(scenario: Scenario) -> Layout:
         prefill_blocks=int(file_blocks * scenario.workload.prefill_fraction),
         region_blocks=region_blocks,
         shard_count=shard_count or checker.node_count,
+        script_shard_count=_count_script_shards(scenario),
     )
+
+
+def _count_script_shards(scenario: Scenario) -> int:
+    """Raises ConfigurationError if the adapter lacks an operation of [workload.files]."""
+    if (settings := scenario.workload.files) is None:
+        return 0
+    supported = load_adapter(name := scenario.target.adapter).get_file_operations(scenario)
+    if not supported:
+        raise ConfigurationError(f"[workload.files]: adapter {name!r} has no file operations")
+    if not set(settings.operations or ()) <= set(supported):
+        raise InvalidValueError(
+            "workload.files.operations",
+            settings.operations,
+            f"adapter {name!r} supports only {', '.join(supported)}",
+        )
+    return min(scenario.checker.node_count, scenario.workload.host_count)
 
 
 def resolve_contract(scenario: Scenario) -> Contract:

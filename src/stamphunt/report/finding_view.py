@@ -2,7 +2,7 @@
 
 import itertools
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -195,20 +195,20 @@ def _compare_bytes(stamp: Stamp, expected: ByteArray, found: ByteArray, offset: 
         wrong_byte_count=int(np.count_nonzero(differs)),
         first_byte=offset + int(differs.argmax()),
         last_byte=offset + len(differs) - 1 - int(differs[::-1].argmax()),
-        rows=[replace(row, offset=offset + row.offset) for row in _build_hex_rows(expected, found)],
+        rows=_build_hex_rows(expected, found, offset),
     )
 
 
-def _build_hex_rows(expected: ByteArray, found: ByteArray) -> list[HexRow]:
+def _build_hex_rows(expected: ByteArray, found: ByteArray, first_offset: int) -> list[HexRow]:
     """Show the start of the first few damaged regions, each after one intact row."""
-    wrong_rows = np.flatnonzero((expected != found).reshape(-1, _ROW_BYTES).any(axis=1))
+    wrong_rows = np.unique(np.flatnonzero(expected != found) // _ROW_BYTES)
     starts = wrong_rows[np.diff(wrong_rows, prepend=-_REGION_ROWS - 1) > _REGION_ROWS]
     indexes = sorted(
         {
             index
             for start in starts[:_MAX_DIFF_REGIONS].tolist()
             for index in range(max(0, start - 1), start + _REGION_ROWS)
-            if index < len(found) // _ROW_BYTES
+            if index * _ROW_BYTES < len(found)
         }
     )
     rows = []
@@ -217,11 +217,11 @@ def _build_hex_rows(expected: ByteArray, found: ByteArray) -> list[HexRow]:
         left, right = (bytes(block[offset : offset + _ROW_BYTES]) for block in (expected, found))
         rows.append(
             HexRow(
-                offset=offset,
+                offset=first_offset + offset,
                 follows_gap=index != indexes[0] and index - 1 not in indexes,
                 expected=_split_hex(left, right),
                 found=_split_hex(right, left),
-                note=_HEADER_NOTES.get(offset % SECTOR_SIZE, ""),
+                note=_HEADER_NOTES.get((first_offset + offset) % SECTOR_SIZE, ""),
             )
         )
     return rows

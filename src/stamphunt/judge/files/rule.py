@@ -122,6 +122,8 @@ def _list_size_ranges(script: Script, bounds: StepBounds, inode: int) -> list[ra
         step, state = script.get_step(number), script.states[number]
         if state.inodes.get(step.name) != inode:
             continue
+        if bounds.is_append_atomic:  # then no step was lost or reordered
+            min_size = script.states[number - 1].get_image(inode).size
         if step.kind is StepKind.TRUNCATE:
             ranges.append(range(step.size, step.size + 1))
             min_size = min(min_size, step.size)
