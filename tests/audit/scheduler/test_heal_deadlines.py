@@ -100,3 +100,15 @@ async def test_stall_that_is_reported_after_the_read_extends_the_window(tmp_path
         await cluster.run_until_done(task)
     assert cluster.list_findings() == ([] if is_healed else [("replica_mismatch", 7, [1])])
     assert auditor.get_progress().audited_bytes_by_server["server-0"] < 550 * 4096  # no restart
+
+
+async def test_heal_time_starts_again_after_a_fault_on_a_peer(tmp_path):
+    async with start_cluster(tmp_path, heal_window=WINDOW) as cluster:
+        cluster.start_task(cluster.auditor.run_rounds())
+        stamp = await write_during_fault(cluster)
+        cluster.faults.begin_fault(2)
+        cluster.faults.advance(3 * WINDOW)
+        cluster.faults.end_faults()
+        cluster.store.apply_write(7, stamp)
+        await wait_until(lambda: cluster.auditor.get_progress().heal_times.fault_count)
+    assert cluster.auditor.get_progress().heal_times.max_seconds < 0.1 * WINDOW

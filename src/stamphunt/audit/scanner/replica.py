@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import mmap
 import threading
+from collections import deque
 from collections.abc import Iterator
 from concurrent.futures import Executor, ThreadPoolExecutor
 from functools import cache
@@ -38,6 +39,9 @@ _READS_PER_CHUNK = 64
 _MAX_HOLE_READ_SIZE = 64 << 10  # a hole up to this size costs less to read than another request
 _DATA_RANGES_PER_STEP = 256
 _MAX_THREADS = 64
+
+# The kernel clears each new huge page, which costs more than the reads of a small round.
+_spare_buffers: deque[ByteArray] = deque(maxlen=1)
 
 
 def serve_scanner(context: NodeContext, target: Target) -> None:
@@ -74,6 +78,16 @@ async def scan_replica(scan: Scan, reader: ReplicaReader, executor: Executor) ->
     await asyncio.gather(*(loop.run_in_executor(executor, worker.run) for _ in range(depth)))
 
 
+@contextlib.contextmanager
+def _borrow_buffer() -> Iterator[ByteArray]:
+    try:
+        buffer = _spare_buffers.pop()
+    except IndexError:
+        buffer = _allocate_huge_pages()
+    yield buffer
+    _spare_buffers.append(buffer)
+
+
 def _allocate_huge_pages() -> ByteArray:
     memory = mmap.mmap(-1, _BUFFER_SIZE + _HUGE_PAGE_SIZE, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
     with contextlib.suppress(OSError):
@@ -103,7 +117,7 @@ class _ReplicaScan:
     def run(self) -> None:
         """Process chunks until none is left."""
         buffer = opened_copy = file = None
-        with contextlib.ExitStack() as stack:
+        with contextlib.ExitStack() as buffer_stack, contextlib.ExitStack() as stack:
             while not self._scan.is_cancelled:
                 with self._lock:
                     chunk = next(self._chunks, None)
@@ -114,7 +128,7 @@ class _ReplicaScan:
                     stack.close()
                     opened_copy, file = copy, self._open_copy(copy, stack)
                 if buffer is None:
-                    buffer = _allocate_huge_pages()
+                    buffer = buffer_stack.enter_context(_borrow_buffer())
                 self._read_chunk(copy, file, chunk, buffer)
 
     def _open_copy(self, copy: _Copy, stack: contextlib.ExitStack) -> ReplicaFile | None:

@@ -44,6 +44,7 @@ class _HealResult(NamedTuple):
 @dataclass
 class _Measurement:
     addresses: Int64Array = field(default_factory=lambda: NO_ADDRESSES)  # not yet seen healed
+    peers: set[int] = field(default_factory=set)  # the servers that hold those blocks
     is_running: bool = False
 
 
@@ -77,7 +78,8 @@ class HealTimer:
     def get_heal_times(self) -> HealTimes:
         now, health = self._faults.get_time(), self._faults.health
         overdue_count = sum(
-            health.get_heal_deadline([server]) < now for server in self._measurements
+            health.get_heal_deadline([server, *item.peers]) < now
+            for server, item in self._measurements.items()
         )
         unhealed_count = self._histogram.unhealed_count + overdue_count
         if not (times := sorted(item for item in self._histogram.counts.items() if item[1])):
@@ -135,16 +137,22 @@ class HealTimer:
             self._last_results[server] = _HealResult(fault_end, bucket)
 
     async def _wait_until_healed(self, server: int, measurement: _Measurement) -> float | None:
-        """Return the seconds since the server's last fault ended, or None if it does not heal."""
+        """Return the seconds since the last fault of the server or a peer, or None without a heal."""
         health, polled_seconds = self._faults.health, -math.inf
         limit = _MAX_MEASURED_WINDOWS * max(self._environment.context.spec.contract.heal_window, 1)
         while True:
-            now, fault_end = self._faults.get_time(), health.get_last_fault_end([server])
+            now, fault_end = (
+                self._faults.get_time(),
+                health.get_last_fault_end([server, *measurement.peers]),
+            )
             if fault_end < now and now - polled_seconds >= _POLL_SHARE_OF_AGE * (now - fault_end):
                 polled_seconds = now
                 with contextlib.suppress(SourceError, RpcError):
                     if not self._lacks_copies(server) and await self._poll_sample(measurement):
-                        return self._faults.get_time() - fault_end
+                        ends = (health.get_last_fault_end([peer]) for peer in measurement.peers)
+                        return self._faults.get_time() - max(
+                            [fault_end, *filter(math.isfinite, ends)]
+                        )
                 if now - fault_end > limit:
                     return None
             await asyncio.sleep(_TICK_SECONDS)
@@ -160,6 +168,7 @@ class HealTimer:
         environment, sample = self._environment, measurement.addresses
         if len(sample):
             located = await environment.locator.locate_blocks(sample)
+            measurement.peers = set(located.group_by_server())
             for extent_map in located.split_by_copy_count():
                 addresses = sample[extent_map.units.contains(sample)]
                 plan = environment.plan_sources(extent_map)

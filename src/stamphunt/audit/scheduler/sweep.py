@@ -205,17 +205,15 @@ class Sweep(ABC):
         self, extent_map: ExtentMap, ranges: Ranges, options: ScanOptions
     ) -> tuple[int, ComparisonOutcome]:
         """Compare a prefix of `ranges` that takes a few seconds, and return its end."""
-        loop = asyncio.get_running_loop()
         # After a failure or an early end, the next batch is a small one again.
         limit, self._batch_limit = (
             self._batch_limit,
             min(self._batch_limit, self._get_first_limit()),
         )
         async with self._reserve_route() as client_index:
-            start_time = loop.time()
             limits = BatchLimits(limit, min(limit, self._written_limit))
             outcome = await self._compare_ranges(extent_map, ranges, options, limits, client_index)
-        factor = min(_BATCH_SECONDS / max(loop.time() - start_time, 1e-3), _MAX_GROWTH_FACTOR)
+        factor = min(_BATCH_SECONDS / max(outcome.result.scan_seconds, 1e-3), _MAX_GROWTH_FACTOR)
         largest = self._batch_limit if outcome.result.has_ended_early else self._prefilled_limit
         smallest = -(-self._get_first_limit() // _MIN_BATCH_COUNT)
         self._batch_limit = max(smallest, min(int(limit * factor), largest))

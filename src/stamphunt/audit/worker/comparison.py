@@ -62,7 +62,10 @@ class Comparison:
         planned_end, scope = await self._plan_scope()
         if not len(scope.ranges):
             return ComparisonResult(planned_end, False, np.zeros_like(scope.units.members))
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
         end = min(planned_end, await self.group.scan_ranges(scope.ranges, request.options))
+        scan_seconds = loop.time() - start_time
         end_positions = await self.judges.take_generation()
         if request.returns_all_blocks:
             addresses = scope.clip(0, end).get_addresses()
@@ -74,7 +77,9 @@ class Comparison:
             if len(addresses) > limit:
                 addresses, end = addresses[:limit], int(addresses[limit])
         found = await self.group.take_contents(addresses, end)
-        result = ComparisonResult(end, end < planned_end, found.read_counts, found.file_defects)
+        result = ComparisonResult(
+            end, end < planned_end, found.read_counts, found.file_defects, scan_seconds
+        )
         if not len(addresses):
             return result
         first = await self._create_observation(addresses, found, end_positions)

@@ -32,6 +32,7 @@ class ComparisonResult(Struct, array_like=True):
     has_ended_early: bool  # a source reached a limit of its own
     read_counts: Int64Array  # as in `BlockContents`
     file_defects: dict[int, int] = {}
+    scan_seconds: float = 0.0  # without the waits for the judges
     first: Observation | None = None  # the blocks that are suspect or being written
     second: Observation | None = None  # the quiet suspects among them, read again from replicas
 
