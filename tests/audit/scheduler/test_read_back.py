@@ -6,6 +6,8 @@ import random
 import pytest
 
 from stamphunt.audit import timeouts
+from stamphunt.audit.scanner import readback
+from stamphunt.audit.scheduler import unreadable
 from stamphunt.model.file_observation import FileObservation, FileObservationKind
 from stamphunt.model.layout import make_address
 from stamphunt.model.records import RecordKind
@@ -141,3 +143,18 @@ async def test_without_rounds_a_set_counts_as_audited_at_its_deadline(tmp_path, 
         assert not cluster.faults.health.is_audited([0, 1, 2])
         cluster.faults.advance(1000.0)
         await wait_until(lambda: cluster.faults.health.is_audited([0, 1, 2]), 20)
+
+
+async def test_hung_mount_gets_a_bounded_number_of_reads(tmp_path, monkeypatch):
+    monkeypatch.setattr(timeouts, "_MAX_READ_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(readback, "_MAX_HUNG_SESSIONS", 0.25)
+    monkeypatch.setattr(unreadable, "_PROBE_TIMEOUT_SECONDS", 0.01)
+    async with start_cluster(tmp_path) as cluster:
+        store, requests = cluster.store, []
+        store.error_seconds, store.serves_probes = 1000.0, False
+        store.serve_read = lambda *request: requests.append(request)
+        cluster.start_task(cluster.run_final())
+        await wait_until(
+            lambda: "not returned" in str(cluster.auditor.get_progress().pending_reasons)
+        )
+    assert len(requests) <= 2 * (8 + 32) and cluster.ledger.count == 0

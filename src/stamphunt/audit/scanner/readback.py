@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import secrets
+from collections import Counter
 from collections.abc import Iterator
 
 import numpy as np
@@ -22,16 +23,23 @@ _REQUEST_SIZE = 256 << 10
 _CONCURRENT_BATCHES = 3
 _MAX_REQUESTS_PER_BATCH = 64
 _MAX_FAILING_SECONDS = 2.0  # a store may take seconds for each error, so the scan then ends early
+_MAX_HUNG_SESSIONS = 8  # each hung request may hold a thread
 _FIRST_SESSION_ID = 1 << 32
 
 
 def serve_readback(context: NodeContext, target: Target) -> None:
+    outstanding_counts: Counter[int] = Counter()  # requests of all scans so far, by client index
+
     async def read_scope(scan: Scan) -> None:
         # A session per scan, so that hung requests never hold up a later one.
         session_id = _FIRST_SESSION_ID + secrets.randbits(48)
         session = await target.open_session(scan.request.source_index, session_id)
         try:
-            await _ClientScan(scan, session, get_read_timeout(context.spec)).run()
+            count = outstanding_counts[scan.request.source_index]
+            if count > _MAX_HUNG_SESSIONS * session.max_outstanding_requests:
+                raise TimeoutError("too many of its earlier reads have not returned")
+            timeout = get_read_timeout(context.spec)
+            await _ClientScan(scan, session, timeout, outstanding_counts).run()
         finally:
             session.close()
 
@@ -39,7 +47,10 @@ def serve_readback(context: NodeContext, target: Target) -> None:
 
 
 class _ClientScan:
-    def __init__(self, scan: Scan, session: Session, read_timeout: float) -> None:
+    def __init__(
+        self, scan: Scan, session: Session, read_timeout: float, outstanding_counts: Counter[int]
+    ) -> None:
+        self._outstanding_counts = outstanding_counts
         self._scan = scan
         self._options = scan.request.options
         self._session = session
@@ -106,7 +117,14 @@ class _ClientScan:
         """Mark the requests that were completed in time, which is short after the first error."""
         is_complete = np.zeros(len(batch.addresses), np.bool_)
         completions: asyncio.Queue[Int64Array] = asyncio.Queue()
-        self._session.submit(batch, completions.put_nowait)
+        client_index = self._scan.request.source_index
+
+        def record_completions(indexes: Int64Array) -> None:
+            self._outstanding_counts[client_index] -= len(indexes)
+            completions.put_nowait(indexes.copy())
+
+        self._session.submit(batch, record_completions)
+        self._outstanding_counts[client_index] += len(batch.addresses)
         loop = asyncio.get_running_loop()
         deadline = loop.time() + self._read_timeout
         try:

@@ -103,7 +103,9 @@ class FinalAudit:
             return f"the end of a problem ({problems[0]})"
         if now < self._get_heal_wait_deadline():
             return "stale replicas to heal, to tell late_heal from replica_mismatch"
-        return "a heal window" if sweeps else ""
+        if any(now < sweep.due_seconds < math.inf for sweep in sweeps):
+            return "a heal window"
+        return "a placement query" if sweeps else "the check of every file through every mount"
 
     def get_pending_reasons(self, counts: BlockCounts) -> list[str]:
         """Say what keeps the audit from being positive evidence. Ordinary progress is no reason."""

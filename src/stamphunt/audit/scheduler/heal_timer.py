@@ -137,7 +137,7 @@ class HealTimer:
             self._last_results[server] = _HealResult(fault_end, bucket)
 
     async def _wait_until_healed(self, server: int, measurement: _Measurement) -> float | None:
-        """Return the seconds since the last fault of the server or a peer, or None without a heal."""
+        """Return the seconds since the last fault of the server or a peer, if it heals."""
         health, polled_seconds = self._faults.health, -math.inf
         limit = _MAX_MEASURED_WINDOWS * max(self._environment.context.spec.contract.heal_window, 1)
         while True:
