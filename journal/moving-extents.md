@@ -58,6 +58,12 @@ with a query after the read. A test that moves a chunk every 5 ms, without versi
 a suspect is now read once more between two consecutive queries. 40 runs of the unchanged test then
 gave no false finding. Two moves within that bracket still need a version.
 
+## Whose fault a missing copy is
+
+The first rule took the deadline of the server that had lost the copy. A healthy CephFS then got a
+`late_heal`: the copy's new server had been killed before any query listed it. The deadline is now the
+latest of all servers. The price is that faults which never pause for a heal window put it off.
+
 ## Late heals
 
 Holding a mismatch back until it heals or times out would lose it to an overwrite or a coordinator

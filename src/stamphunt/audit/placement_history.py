@@ -1,8 +1,9 @@
 """What the placement queries so far have shown, and the heal deadlines that follow. No I/O.
 
-A copy that a fault has cost is due at that fault's heal deadline, however often the extent moves
-meanwhile. Only a change that no recorded fault explains, such as a replaced disk, gets a heal
-window of its own. Members are those of `Geometry`, and times are run seconds.
+A missing copy is due at the heal deadline of the last fault, however often its extent moves
+meanwhile. That fault may be on any server, because the store does not say where it will put the
+copy. Only a change that no recorded fault explains, such as a replaced disk, gets a heal window of
+its own. Members are those of `Geometry`, and times are run seconds.
 """
 
 import math
@@ -83,10 +84,7 @@ class PlacementHistory:
 
     def get_involved_servers(self, member: int, location: LocatedExtent) -> Servers | None:
         """Return the servers whose faults concern the member, or None for all servers."""
-        if shortage := self.shortages.get(member):
-            departed = shortage.departed
-            return None if departed is None else _merge(departed, location.servers)
-        return location.servers or None
+        return None if member in self.shortages else location.servers or None
 
     def get_heal_deadline(
         self, member: int, location: LocatedExtent, ended_only: bool = False
@@ -106,15 +104,16 @@ class PlacementHistory:
         return max(reshaped, self.get_change_deadline(change) if change else -math.inf)
 
     def get_change_deadline(self, change: PlacementChange) -> float:
-        deadline = self._health.get_heal_deadline(change.departed)
+        servers = None if self.lacks_copies(change.location) else change.departed
+        deadline = self._health.get_heal_deadline(servers)
         if change.has_fault:
             return deadline
         own = self._health.compute_deadline(None, change.seconds, self._contract.heal_window)
         return max(deadline, own)
 
     def get_change_origin(self, change: PlacementChange) -> float:
-        """Return the time from which the change's heal window counts."""
-        fault_end = self._health.get_last_fault_end(change.departed)
+        """Return the time from which a shortage's heal window counts."""
+        fault_end = self._health.get_last_fault_end(None)
         return fault_end if change.has_fault else max(fault_end, change.seconds)
 
     def _create_change(

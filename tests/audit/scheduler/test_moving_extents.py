@@ -326,3 +326,22 @@ async def test_thousands_of_files_with_more_extents_than_are_tracked(tmp_path):
     assert cluster.list_findings() == [
         ("corrupt_block", item, [server]) for item, server in damaged
     ]
+
+
+async def test_missing_copy_may_belong_on_a_server_that_was_never_listed(tmp_path):
+    async with start_cluster(tmp_path, heal_window=WINDOW, **CHUNKS) as cluster:
+        store, faults = cluster.store, cluster.faults
+        cluster.start_task(cluster.auditor.run_rounds())
+        await wait_for_location(cluster, 7)
+        faults.begin_fault(2)
+        store.remove_copy(7, 2)
+        await wait_for_location(cluster, 7)
+        faults.end_faults()
+        faults.advance(0.5 * WINDOW)
+        faults.begin_fault(4)  # the destination of the new copy
+        faults.end_faults()
+        faults.advance(0.9 * WINDOW)
+        await cluster.auditor._redundancy.examine_shortages(0.0)
+        assert cluster.ledger.count == 0
+        faults.advance(0.1 * WINDOW)
+        await wait_until(lambda: cluster.ledger.count)

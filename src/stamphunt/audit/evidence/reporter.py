@@ -120,9 +120,8 @@ class Reporter:
         summary: str,
     ) -> Finding:
         """Describe an extent that is only on `servers`, after `departed` lost their copies."""
-        involved = None if departed is None else (*servers, *departed)
         kind = FindingKind.MISSING_REPLICA
-        finding = self.create_finding(kind, "audit", address, MISSING, expected, involved)
+        finding = self.create_finding(kind, "audit", address, MISSING, expected, None)
         finding.summary = summary
         error = "the store no longer lists a valid copy on this server"
         finding.replicas = [
