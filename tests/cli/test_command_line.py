@@ -146,14 +146,14 @@ def test_full_scale_has_the_stated_size():
 
 def test_options_override_the_scenario(capsys):
     bugs = ["lost_heal", "bit_rot=1e-3"]
-    scenario = resolve_scenario("quick", seed=0, duration="5s", bugs=bugs)
-    assert (scenario.seed, scenario.duration) == (0, 5)
+    scenario = resolve_scenario("nightly", seed=0, duration="8m", bugs=bugs)
+    assert (scenario.seed, scenario.duration) == (0, 480)
     assert scenario.target.options["bugs"] == {
         "lost_heal": DEFAULT_PROBABILITIES["lost_heal"],
         "bit_rot": 0.001,
     }
-    assert [fault.at for fault in scenario.faults] == [1, 3.5]
-    assert "leaves out 2 of the scenario's 4 faults" in capsys.readouterr().err
+    assert [fault.role for fault in scenario.faults] == ["checker"]
+    assert "leaves out 2 of the scenario's 3 faults" in capsys.readouterr().err
 
 
 def test_check_prints_the_finding_with_its_lines(tmp_path):

@@ -48,6 +48,7 @@ async def serve_machine(
             stall_probe.watch_scheduler()
         if has_servers:
             stall_probe.watch_disk(context.machine_directory, syncs_metadata=not is_cluster)
+            stall_probe.watch_run_queue(supervisor.list_server_pids)
         monitoring = probe.run() if is_cluster and has_servers else asyncio.Event().wait()
         await asyncio.gather(supervisor.start(processes), monitoring)
 

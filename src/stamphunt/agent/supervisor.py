@@ -123,6 +123,14 @@ class Supervisor:
                 child.is_unkillable = child.is_killed
             logger.warning("still alive after SIGKILL: %s", self.list_unkillable_processes())
 
+    def list_server_pids(self) -> list[int]:
+        """Return the running servers of the store. Another thread may call it."""
+        return [
+            pid
+            for child in self._children.values()
+            if (pid := child.pid) and child.process.is_service and child.process.role == "server"
+        ]
+
     def list_unkillable_processes(self) -> list[str]:
         return [name for name, child in self._children.items() if child.is_unkillable]
 

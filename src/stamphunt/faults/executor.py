@@ -44,6 +44,7 @@ logger = logging.getLogger(__name__)
 
 _REFILL_INTERVAL_SECONDS = 0.25
 _UNDO_RETRY_DELAYS_SECONDS = (0.5, 1.0, 2.0, 4.0)
+_MAX_UNDO_RETRY_SECONDS = 60.0  # no further attempt starts after this, as when a hook hangs
 
 
 class _Record(Struct):
@@ -112,6 +113,8 @@ class FaultExecutor:
         self._closing.set()
         await asyncio.gather(*filter(None, [self._start_task]), return_exceptions=True)
         stuck = [fault for fault in self._faults.values() if fault.record.status.state == "stuck"]
+        if stuck:
+            print(f"trying once more to undo {len(stuck)} fault(s)", file=sys.stderr)
         for error in (
             *await asyncio.gather(
                 *self._tasks, *map(self._undo_fault, stuck), return_exceptions=True
@@ -210,15 +213,18 @@ class FaultExecutor:
                 await self._get_node(order).refill_disk()
 
     async def _undo_fault(self, fault: _Fault) -> None:
-        order = fault.record.order
-        for delay in (*_UNDO_RETRY_DELAYS_SECONDS, None):
+        """A fault that is already stuck gets one more attempt."""
+        order, loop = fault.record.order, asyncio.get_running_loop()
+        deadline = loop.time() + _MAX_UNDO_RETRY_SECONDS
+        delays = () if fault.record.status.state == "stuck" else _UNDO_RETRY_DELAYS_SECONDS
+        for delay in (*delays, None):
             try:
                 await self._get_node(order).undo_fault(order, fault.record.table)
             except Exception as error:
-                if delay is None:
+                if delay is None or loop.time() > deadline:
                     await self._set_status(fault, "stuck", error)
-                else:
-                    await asyncio.sleep(0 if self._closing.is_set() else delay)
+                    return
+                await asyncio.sleep(0 if self._closing.is_set() else delay)
             else:
                 await self._set_status(fault, "ended")
                 return
