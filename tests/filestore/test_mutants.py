@@ -23,6 +23,9 @@ def test_every_mutant_changes_one_location(group):
 
 def test_run_uses_the_mutated_store(tmp_path):
     environment = create_mutant_environment(load_mutants("seen")["data_never_synced"], tmp_path)
-    fault = {"at": "3s", "action": "power_loss", "nodes": [0, 1, 2, 3, 4], "duration": "1s"}
-    with Run(tmp_path, environment=environment).start_scenario({"faults": [fault]}) as run:
+    fault = {"at": "5s", "action": "power_loss", "nodes": [0, 1, 2, 3, 4], "duration": "1s"}
+    # An idle server records its data files as synced, so the log no longer restores them.
+    phases = [{"at": "2s", "rate_multiplier": 0}, {"at": "6s"}]
+    settings = {"workload": {"phases": phases}, "faults": [fault]}
+    with Run(tmp_path, environment=environment).start_scenario(settings) as run:
         run.wait_for_verdict("fail")
