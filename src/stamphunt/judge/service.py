@@ -5,6 +5,7 @@ for it. The judge is a function of the committed log, so several may follow one 
 """
 
 import asyncio
+import ctypes
 import os
 import sys
 import time
@@ -40,6 +41,12 @@ _IDLE_SECONDS = 60.0  # after which a shard of another node is no longer followe
 _CATCH_UP_SECONDS = 20.0  # after which `explain` gets the state at an earlier position
 _MAX_READ_BYTES = 16 << 20
 _SWITCH_INTERVAL_SECONDS = 0.0005  # a request waits this long for the GIL of an index thread
+
+
+def _release_free_memory() -> None:
+    """glibc keeps freed memory in one arena per thread, and every shard restart has new threads."""
+    if trim_heap := getattr(ctypes.CDLL(None), "malloc_trim", None):  # only in glibc
+        trim_heap(0)
 
 
 class JudgeService:
@@ -87,6 +94,7 @@ class JudgeService:
                 self._get_follower(shard)
             while True:
                 await asyncio.sleep(_IDLE_SECONDS / 4)
+                await asyncio.to_thread(_release_free_memory)
                 for shard, follower in list(self._followers.items()):
                     is_idle = time.monotonic() - follower.used_at > _IDLE_SECONDS
                     if is_idle and shard not in own_shards:
