@@ -83,6 +83,11 @@ at each exchange, so calls just before an exchange get equal times.
 - **Two regions of one request in one shard.** The stage found open operations by their ID alone, and took
   the second intent for a resent one. Reads of those blocks became false findings in the workload's
   tests. The simulation had only one region.
+- **The order of a hash table.** A dropped host's intents became unknown in the order of the table's rows,
+  which depends on checkpoints. Positions then differed by a few nanoseconds between two judges. The
+  simulation's comparison of chunked and whole replays found it.
+- **A blind interval of 514 s at p99.** On ten machines, the jump between two epochs was counted as time.
+  Across epochs, widths now come from the host's clock, and a proof claims no margin.
 - **A slow path that stopped the judge.** A host with 20,000 writes/s was paused for 18 s. Its 101,000 late
   outcomes on one shard took 8.4 s on the event loop, so pings failed, every node began to judge every
   shard, and the load was paused. The replay now ends for each block once it is overwritten, and runs on

@@ -16,6 +16,9 @@ class OperationTiming(Struct, kw_only=True):
     # Positions that bound the call without any assumption about the clocks.
     causal_begin: int
     causal_end: int | None = None
+    # Of the reference clock. The difference of two positions is a duration only within one epoch.
+    begin_epoch: int
+    end_epoch: int | None = None
     # The host's wall clock, only for finding the call in a store's logs.
     issued_unix_seconds: float
     completed_unix_seconds: float | None = None
@@ -33,4 +36,6 @@ class OrderProof(Struct):
             "causal_bounds": "by the order of messages alone",
             "estimated_bounds": "by clock exchanges between the machines",
         }[self.basis]
+        if not self.margin_seconds:
+            return f"The order is proven {source}, with a margin that was not measured."
         return f"The order is proven {source}, with a margin of {self.margin_seconds * 1e3:.3f} ms."

@@ -12,6 +12,8 @@ from stamphunt.judge.results import WRITE_OPEN
 from tests.support.ordering_logs import READ_REPLY_KINDS, LogJudge, count_misordered, decode_replies
 from tests.support.ordering_simulation import BLOCK_COUNT, OrderingSimulation
 
+SEEDS = range(40)
+
 
 def count_misordered_calls(simulation):
     replies = decode_replies(simulation.log)
@@ -44,16 +46,17 @@ async def judge_simulation(simulation, directory, seed):
     return judge, wrong_count + len(judge.violations)
 
 
-def count_false_findings(directory, seeds):
-    total = 0
-    for seed in seeds:
+def has_false_findings(directory):
+    """Return whether one of SEEDS gives a correct store a finding."""
+    for seed in SEEDS:
         (directory / str(seed)).mkdir()
         simulation = OrderingSimulation(seed, directory / str(seed))
-        total += asyncio.run(judge_simulation(simulation, directory / str(seed), seed))[1]
-    return total
+        if asyncio.run(judge_simulation(simulation, directory / str(seed), seed))[1]:
+            return True
+    return False
 
 
-@pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("seed", SEEDS)
 def test_a_correct_store_gets_no_finding(tmp_path, seed):
     simulation = OrderingSimulation(seed, tmp_path)
     assert count_misordered_calls(simulation) == 0
@@ -94,7 +97,7 @@ def test_the_simulation_detects_narrowed_bounds(tmp_path, monkeypatch):
         )
 
     monkeypatch.setattr(HostTimeline, "add_exchange", add_narrowed_exchange)
-    assert count_false_findings(tmp_path, range(3)) > 0
+    assert has_false_findings(tmp_path)
 
 
 def test_the_simulation_detects_times_from_a_deposed_reference(tmp_path, monkeypatch):
@@ -102,4 +105,4 @@ def test_the_simulation_detects_times_from_a_deposed_reference(tmp_path, monkeyp
         return clock._epoch.number
 
     monkeypatch.setattr(reference_clock.ReferenceClock, "_find_newest_epoch", trust_own_epoch)
-    assert count_false_findings(tmp_path, range(10)) > 0
+    assert has_false_findings(tmp_path)

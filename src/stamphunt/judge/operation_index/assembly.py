@@ -36,6 +36,8 @@ class LogEntry(NamedTuple):
     end: int
     causal_begin: int
     causal_end: int
+    begin_epoch: int
+    end_epoch: int
     clock_id: int
     issued_at: int
     completed_at: int
@@ -99,6 +101,7 @@ def _apply_entry(operations: dict[int, Operation], entry: LogEntry) -> None:
             clock_id=f"{entry.clock_id:016x}",
             issued_at=entry.issued_at,
             causal_begin=entry.causal_begin,
+            begin_epoch=entry.begin_epoch,
             issued_unix_seconds=(entry.issued_at + entry.unix_offset) / 1e9,
         )
     outcome = _OUTCOMES.get(entry.kind)
@@ -108,6 +111,7 @@ def _apply_entry(operations: dict[int, Operation], entry: LogEntry) -> None:
             operation.returned = decode_stamp(entry.content)
         if timing := operation.timing:
             timing.completed_at, timing.causal_end = entry.completed_at, entry.causal_end
+            timing.end_epoch = entry.end_epoch
             timing.completed_unix_seconds = (entry.completed_at + entry.unix_offset) / 1e9
     if entry.kind == RecordKind.WRITE_FENCED:
         _close_operation(operation, entry.end, is_fenced=True)

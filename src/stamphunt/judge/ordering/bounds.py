@@ -9,6 +9,8 @@ Within one epoch both bounds are non-decreasing functions of the local time.
 
 from typing import NamedTuple
 
+import numpy as np
+
 from stamphunt.judge.jit import subroutine
 from stamphunt.model.arrays import RecordArray
 
@@ -17,10 +19,17 @@ MAX_EXCHANGE_GAP_NANOSECONDS = 2_000_000_000
 _DRIFT_DIVISOR = 1_000_000 // MAX_DRIFT_PPM
 
 
-class Bound(NamedTuple):
-    time: int
-    causal_time: int
+class ClockRange(NamedTuple):
+    """What two exchanges say about the reference time of the local times between them."""
+
+    causal_low: int
+    causal_high: int
     is_estimated: bool
+    low_offset: int
+    high_offset: int
+    low_epoch: int
+    high_epoch: int
+    local_duration: int  # from the first exchange to the second
 
 
 @subroutine
@@ -51,50 +60,44 @@ def find_upper_neighbors(exchanges: RecordArray, local_time: int) -> tuple[int, 
 
 
 @subroutine
-def _estimate_offset(exchanges: RecordArray, index: int, local_time: int) -> tuple[int, int]:
-    """Return the range of `reference time - local time` at `local_time`, by one exchange."""
-    exchange = exchanges[index]
-    elapsed = max(local_time - exchange["sent_at"], exchange["received_at"] - local_time)
-    drift = 0 if exchange["is_exact"] else elapsed // _DRIFT_DIVISOR + 1
-    return (
-        exchange["reference_time"] - exchange["received_at"] - drift,
-        exchange["reference_time"] - exchange["sent_at"] + drift,
-    )
-
-
-@subroutine
-def _span_offsets(
-    exchanges: RecordArray, before: int, after: int, local_time: int
-) -> tuple[bool, int, int]:
-    """Return whether the two exchanges agree on the offset, and the range that spans both."""
-    if before < 0 or after == len(exchanges):
-        return False, 0, 0
-    first, second = exchanges[before], exchanges[after]
-    first_low, first_high = _estimate_offset(exchanges, before, local_time)
-    second_low, second_high = _estimate_offset(exchanges, after, local_time)
-    is_recent = second["received_at"] - first["sent_at"] <= MAX_EXCHANGE_GAP_NANOSECONDS
-    agrees = (
-        first["epoch"] == second["epoch"]
-        and (is_recent or first["is_exact"] != 0)
-        and max(first_low, second_low) <= min(first_high, second_high)
-    )
-    return agrees, min(first_low, second_low), max(first_high, second_high)
-
-
-@subroutine
-def compute_lower_bound(exchanges: RecordArray, local_time: int) -> Bound:
-    before, after = find_lower_neighbors(exchanges, local_time)
-    causal_time = exchanges[before]["reference_time"] if before >= 0 else 0
-    agrees, offset, _ = _span_offsets(exchanges, before, after, local_time)
-    time = max(local_time + offset, causal_time) if agrees else causal_time
-    return Bound(time, causal_time, agrees)
-
-
-@subroutine
-def compute_upper_bound(exchanges: RecordArray, local_time: int) -> Bound:
+def compute_range(exchanges: RecordArray, neighbors: tuple[int, int]) -> ClockRange:
     """The last of `exchanges` must have begun after the clock was read."""
-    before, after = find_upper_neighbors(exchanges, local_time)
-    causal_time = exchanges[min(after, len(exchanges) - 1)]["reference_time"]
-    agrees, _, offset = _span_offsets(exchanges, before, after, local_time)
-    time = min(local_time + offset, causal_time) if agrees else causal_time
-    return Bound(time, causal_time, agrees)
+    before, after = neighbors
+    first, second = exchanges[max(before, 0)], exchanges[min(after, len(exchanges) - 1)]
+    causal_low, causal_high = first["reference_time"] * (before >= 0), second["reference_time"]
+    local_duration = second["received_at"] - first["sent_at"]
+    gap = 0 if first["is_exact"] else local_duration
+    drift = -(-gap // _DRIFT_DIVISOR)
+    lows = causal_low - first["received_at"], causal_high - second["received_at"]
+    highs = causal_low - first["sent_at"], causal_high - second["sent_at"]
+    is_estimated = (
+        before >= 0
+        and after < len(exchanges)
+        and first["epoch"] == second["epoch"]
+        and gap <= MAX_EXCHANGE_GAP_NANOSECONDS
+        and max(lows) <= min(highs) + drift
+    )
+    return ClockRange(
+        causal_low,
+        causal_high,
+        is_estimated,
+        min(lows) - drift,
+        max(highs) + drift,
+        int(np.int64(first["epoch"])),
+        int(np.int64(second["epoch"])),
+        local_duration,
+    )
+
+
+@subroutine
+def get_lower_bound(clock: ClockRange, local_time: int) -> int:
+    """`clock` is the range of the lower neighbors of `local_time`."""
+    estimate = local_time + clock.low_offset
+    return max(estimate, clock.causal_low) if clock.is_estimated else clock.causal_low
+
+
+@subroutine
+def get_upper_bound(clock: ClockRange, local_time: int) -> int:
+    """`clock` is the range of the upper neighbors of `local_time`."""
+    estimate = local_time + clock.high_offset
+    return min(estimate, clock.causal_high) if clock.is_estimated else clock.causal_high

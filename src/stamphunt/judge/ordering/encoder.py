@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 from msgspec import DecodeError, Struct, msgpack
 
+from stamphunt.judge.ordering import machine_clock
 from stamphunt.judge.ordering.clock_client import ClockClient, Exchange
 from stamphunt.judge.ordering.host_timeline import HostTimeline
 from stamphunt.judge.ordering.machine_clock import create_machine_clock
@@ -23,6 +24,7 @@ logger = logging.getLogger(__name__)
 
 STATE_FILE = "clock"
 _MAX_EXCHANGE_INTERVAL_SECONDS = 0.4
+_TIME_FIELDS = "issued_at", "completed_at"
 _MAX_SAMPLE_COUNT = 4
 _SAVED_EXCHANGES = 64  # for the records that a restarted relay finds in the spools
 
@@ -46,6 +48,7 @@ class BatchEncoder:
         self._client = ClockClient(context, self._clock)
         self._exchange_lock = asyncio.Lock()
         self._exchanged_at = -_MAX_EXCHANGE_INTERVAL_SECONDS
+        self._exchange_began_at = 0  # the raw time before the last exchange
         self._is_synchronized = asyncio.Event()
         state = None
         with contextlib.suppress(OSError, DecodeError):
@@ -85,11 +88,13 @@ class BatchEncoder:
         started by that scan has a record by now. With `is_last`, the judges stop waiting for this
         host until its next append.
         """
-        await self._add_exchange()
         clock, records = self._clock, _require_timed_records(records)
+        times = (int(records[name].max(initial=scanned_at or 0)) for name in _TIME_FIELDS)
+        if max(times) >= self._exchange_began_at:  # a backlog of calls shares one exchange
+            await self._add_exchange()
         if clock.simulation:
             records = records.copy()
-            for name in ("issued_at", "completed_at"):
+            for name in _TIME_FIELDS:
                 records[name] = clock.simulation.convert_times(records[name])
         appends = self._timeline.encode_records(records, time.time_ns() - clock.read_time())
         if scanned_at is None:
@@ -102,8 +107,10 @@ class BatchEncoder:
 
     async def _add_exchange(self) -> None:
         async with self._exchange_lock:
+            began_at = machine_clock.read_raw_time()
             exchange = await self._client.exchange_timestamps(_MAX_SAMPLE_COUNT)
             self._timeline.add_exchange(exchange)
+            self._exchange_began_at = began_at
             self._exchanged_at = asyncio.get_running_loop().time()
             self._save_state()
             self._is_synchronized.set()

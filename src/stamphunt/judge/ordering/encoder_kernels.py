@@ -30,7 +30,8 @@ def is_start(kind: int) -> bool:
 
 @kernel
 def compute_watermark(exchanges: RecordArray, local_time: int) -> int:
-    return bounds.compute_lower_bound(exchanges, local_time).time
+    neighbors = bounds.find_lower_neighbors(exchanges, local_time)
+    return bounds.get_lower_bound(bounds.compute_range(exchanges, neighbors), local_time)
 
 
 @kernel

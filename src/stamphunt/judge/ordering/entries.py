@@ -1,5 +1,7 @@
 """Decode the log into entries: records with bounds on the times of their calls."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from stamphunt.judge.jit import concurrent_kernel, subroutine
@@ -17,6 +19,8 @@ ENTRY_DTYPE = np.dtype(
         ("end", "<i8"),
         ("causal_begin", "<i8"),
         ("causal_end", "<i8"),
+        ("begin_epoch", "<u4"),
+        ("end_epoch", "<u4"),
         ("end_uncertainty", "<i8"),  # the width of the bounds of `completed_at`
         ("is_estimated", "<i8"),  # those are narrower than the causal bounds
         ("clock_id", "<i8"),  # 0 for a record without times
@@ -28,6 +32,15 @@ ENTRY_DTYPE = np.dtype(
 )
 
 
+class _CallRanges(NamedTuple):
+    begin: bounds.ClockRange
+    earliest_end: bounds.ClockRange
+    end: bounds.ClockRange
+    # Every call strictly between these local times has the same ranges.
+    valid_after: int
+    valid_before: int
+
+
 @subroutine
 def _set_untimed(entry: np.void, time: int) -> None:
     entry["begin"] = entry["end"] = entry["causal_begin"] = entry["causal_end"] = time
@@ -35,14 +48,36 @@ def _set_untimed(entry: np.void, time: int) -> None:
 
 
 @subroutine
-def _set_times(entry: np.void, times: np.void, exchanges: RecordArray, clock_id: int) -> None:
-    begin = bounds.compute_lower_bound(exchanges, times["issued_at"])
-    earliest_end = bounds.compute_lower_bound(exchanges, times["completed_at"])
-    end = bounds.compute_upper_bound(exchanges, times["completed_at"])
-    entry["begin"], entry["causal_begin"] = begin.time, begin.causal_time
-    entry["end"], entry["causal_end"] = max(end.time, begin.time), end.causal_time
-    entry["end_uncertainty"] = end.time - earliest_end.time
-    entry["is_estimated"] = end.is_estimated and earliest_end.is_estimated
+def _compute_ranges(exchanges: RecordArray, times: np.void) -> _CallRanges:
+    issued_at, completed_at = times["issued_at"], times["completed_at"]
+    before, after = bounds.find_lower_neighbors(exchanges, issued_at)
+    start = end = 0
+    if 0 < after == before + 1 < len(exchanges) and issued_at <= completed_at:
+        start, end = exchanges[before]["received_at"], exchanges[after]["sent_at"]
+    return _CallRanges(
+        bounds.compute_range(exchanges, (before, after)),
+        bounds.compute_range(exchanges, bounds.find_lower_neighbors(exchanges, completed_at)),
+        bounds.compute_range(exchanges, bounds.find_upper_neighbors(exchanges, completed_at)),
+        start,
+        end if completed_at < end else start,
+    )
+
+
+@subroutine
+def _set_times(entry: np.void, times: np.void, ranges: _CallRanges, clock_id: int) -> None:
+    begin = bounds.get_lower_bound(ranges.begin, times["issued_at"])
+    earliest_end = bounds.get_lower_bound(ranges.earliest_end, times["completed_at"])
+    end = bounds.get_upper_bound(ranges.end, times["completed_at"])
+    entry["begin"], entry["causal_begin"] = begin, ranges.begin.causal_low
+    entry["end"], entry["causal_end"] = max(end, begin), ranges.end.causal_high
+    entry["begin_epoch"], entry["end_epoch"] = ranges.begin.low_epoch, ranges.end.high_epoch
+    if ranges.earliest_end.low_epoch == ranges.end.high_epoch:
+        entry["end_uncertainty"] = end - earliest_end
+    else:  # the reference time has jumped
+        entry["end_uncertainty"] = max(
+            ranges.earliest_end.local_duration, ranges.end.local_duration
+        )
+    entry["is_estimated"] = ranges.end.is_estimated and ranges.earliest_end.is_estimated
     entry["clock_id"], entry["unix_offset"] = clock_id, times["unix_offset"]
     entry["issued_at"], entry["completed_at"] = times["issued_at"], times["completed_at"]
 
@@ -59,7 +94,8 @@ def decode_batch(log: LogView, start: int, log_position: int, entries: RecordArr
     while first < end and records[first]["kind"] == RecordKind.EXCHANGE.value:
         first += 1
     exchanges = log.exchanges[start + 1 : first]
-    count = 0
+    unset = bounds.ClockRange(0, 0, False, 0, 0, 0, 0, 0)
+    count, ranges = 0, _CallRanges(unset, unset, unset, 0, 0)
     for index in range(first, end):
         kind = records[index]["kind"]
         if kind == RecordKind.PAYLOAD.value:
@@ -69,7 +105,11 @@ def decode_batch(log: LogView, start: int, log_position: int, entries: RecordArr
             encoder_kernels.copy_record(records[index], entry)
             entry["log_position"] = log_position + index
             if encoder_kernels.has_times(kind):
-                _set_times(entry, log.times[index - 1], exchanges, header["clock_id"])
+                times = log.times[index - 1]
+                issued_at, completed_at = times["issued_at"], times["completed_at"]
+                if not ranges.valid_after < issued_at <= completed_at < ranges.valid_before:
+                    ranges = _compute_ranges(exchanges, times)
+                _set_times(entry, times, ranges, header["clock_id"])
             else:
                 _set_untimed(entry, header["encoded_at"])
             count += 1

@@ -24,6 +24,7 @@ class HostTimeline:
         self._layout = layout
         self._host_index = host_index
         self._clock_id = clock_id
+        self._watermark_encoded_at = -1
         self.spool_id = spool_id
         self.exchanges: RecordArray = np.zeros(0, EXCHANGE_DTYPE)
 
@@ -54,10 +55,13 @@ class HostTimeline:
         local_time = scanned_at - _WATERMARK_MARGIN_NANOSECONDS
         watermark = encoder_kernels.compute_watermark(self.exchanges, local_time)
         row = self._get_time(), self.spool_id, watermark, is_last, self._host_index
+        self._watermark_encoded_at = self._get_time()
         return np.array([(*row, RecordKind.WATERMARK, 0)], WATERMARK_DTYPE).view(RECORD_DTYPE)
 
     def _get_time(self) -> int:
-        return int(self.exchanges["reference_time"][-1]) if len(self.exchanges) else 0
+        """Appends that share an exchange get different times, so that none looks resent."""
+        exchanged_at = int(self.exchanges["reference_time"][-1]) if len(self.exchanges) else 0
+        return max(exchanged_at, self._watermark_encoded_at + 1)
 
     def _encode_shard(
         self, records: RecordArray, indexes: Int64Array, header: RecordArray, unix_offset: int

@@ -91,35 +91,13 @@ def _apply_batch(
 
 
 @subroutine
-def _end_host_operations(state: StageArrays, host: int) -> None:
-    for operation in state.operations:
-        if operation["key"] and operation["host"] == host:
-            operations.end_unreported(state, operation, operations.ABANDONED_READ_NANOSECONDS)
-
-
-@subroutine
-def _end_writer_operations(state: StageArrays, writer: int) -> None:
-    for operation in state.operations:
-        if operation["key"] and operation["key"] >> SEQUENCE_BITS == writer:
-            operations.end_unreported(state, operation, 0)
-
-
-@subroutine
 def _join_host(state: StageArrays, header: np.void, log_position: int) -> None:
     """`header` is a BATCH or a WATERMARK."""
     host, totals = state.hosts[header["host"]], state.totals[0]
     totals["max_time"] = max(totals["max_time"], header["encoded_at"])
     if not host["spool_id"]:
         host["synchronized_position"] = log_position
-    elif host["spool_id"] != header["spool_id"]:
-        _end_host_operations(state, header["host"])
     host["is_active"], host["spool_id"] = True, header["spool_id"]
-
-
-@subroutine
-def _drop_host(state: StageArrays, host: int) -> None:
-    _end_host_operations(state, host)
-    state.hosts[host]["is_active"] = False
 
 
 @subroutine
@@ -149,8 +127,6 @@ def _apply_untimed(state: StageArrays, records: RecordArray, log_position: int) 
     owner, totals = records[0], state.totals[0]
     if owner["kind"] in REFERENCE_TIME_KINDS:
         totals["max_time"] = max(totals["max_time"], owner["address"])
-    if owner["kind"] in (RecordKind.WRITER_CLOSED.value, RecordKind.WRITER_FENCED.value):
-        _end_writer_operations(state, owner["content"])
     sort_key = stage_state.make_sort_key(stage_state.get_present_time(state), True)
     for index in range(len(records)):
         _copy_event(state, records[index], sort_key, log_position + index)
@@ -195,6 +171,17 @@ def _ends_operations(state: StageArrays, log: LogView, index: int) -> bool:
 
 
 @subroutine
+def _end_operations(state: StageArrays, log: LogView, index: int) -> None:
+    """End the open operations of the record's host, or else of its writer."""
+    host, writer = _get_host(log, index), log.records[index]["content"]
+    read_delay = operations.ABANDONED_READ_NANOSECONDS if host >= 0 else 0
+    for operation in state.operations:
+        key = operation["key"]
+        if key and (operation["host"] == host if host >= 0 else key >> SEQUENCE_BITS == writer):
+            operations.end_unreported(state, operation, read_delay)
+
+
+@subroutine
 def _has_capacity(state: StageArrays, log: LogView, index: int, length: int) -> bool:
     totals, entry_count = state.totals[0], batch_format.MAX_BATCH_ENTRIES
     required_count = totals["event_count"] + 2 * length
@@ -229,6 +216,13 @@ def ingest_records(
         kind, length = log.records[index]["kind"], _get_length(log, index)
         if index + length > len(log.records) or not _has_capacity(state, log, index, length):
             break
+        if _ends_operations(state, log, index):
+            first_event = state.totals[0]["event_count"]
+            _end_operations(state, log, index)
+            # The order of a hash table's rows depends on its past sizes.
+            events = state.events[first_event : state.totals[0]["event_count"]]
+            order = np.argsort(events["address"].copy(), kind="mergesort")
+            events[:] = events[order[np.argsort(events["operation"][order], kind="mergesort")]]
         is_dropped = kind == RecordKind.HOST_DROPPED.value
         if kind in (RecordKind.BATCH.value, RecordKind.WATERMARK.value):
             _join_host(state, log.batches[index], log_position + index)
@@ -240,7 +234,7 @@ def ingest_records(
         elif kind <= RecordKind.PAYLOAD.value:
             _apply_untimed(state, log.records[index : index + length], log_position + index)
         if is_dropped:
-            _drop_host(state, _get_host(log, index))
+            state.hosts[_get_host(log, index)]["is_active"] = False
         if kind != RecordKind.BATCH.value:
             _advance_watermark(state, length)
         index += length

@@ -56,5 +56,7 @@ def _prove_order(first: Operation, second: Operation) -> OrderProof | None:
         candidates = [("estimated_bounds", first.fence, second.begin)]
     for basis, end, begin in candidates:
         if end is not None and end < begin:
-            return OrderProof((begin - end) / 1e9, basis)
+            is_one_epoch = earlier is not None and earlier.end_epoch == later.begin_epoch
+            is_duration = is_one_epoch or basis == "same_clock"
+            return OrderProof((begin - end) / 1e9 if is_duration else 0.0, basis)
     return None

@@ -30,8 +30,8 @@ FIRST_REFERENCE_TIME = 1000 * NANOSECONDS_PER_SECOND  # above every log position
 _RESERVED_NANOSECONDS = 600 * NANOSECONDS_PER_SECOND
 _RENEWAL_INTERVAL_SECONDS = 10.0
 _PEER_TIMEOUT_SECONDS = 0.4
-_CONFIRMATION_INTERVAL_SECONDS = 0.05  # all callers within it share one read of the metadata store
-_METADATA_TIMEOUT_SECONDS = 0.2  # after which the other history nodes are asked too
+_CONFIRMATION_INTERVAL_SECONDS = 0.05  # all callers within it share one confirmation
+_METADATA_DELAY_SECONDS = 0.03  # the history nodes usually answer sooner, and more cheaply
 
 
 class ReferenceClock:
@@ -146,21 +146,24 @@ class ReferenceClock:
             await asyncio.sleep(_CONFIRMATION_INTERVAL_SECONDS)
 
     async def _find_newest_epoch(self) -> int | RemoteError:
-        """Only history nodes start epochs, so all of them together replace the metadata store."""
-        loading = asyncio.ensure_future(self._load_epoch())
-        try:
-            await asyncio.wait([loading], timeout=_METADATA_TIMEOUT_SECONDS)
-            if not loading.done() or loading.exception():
-                with contextlib.suppress(RpcError):
-                    return max([self._get_known_epoch(), *await self._get_peer_epochs()])
-            await loading
-        except MetadataUnavailableError as error:
-            return RemoteError(f"cannot confirm the epoch of the reference clock: {error}")
-        finally:
-            loading.cancel()
-        return self._get_known_epoch()
+        """Only history nodes start epochs. If one does not answer, the metadata store tells."""
 
-    async def _get_peer_epochs(self) -> list[int]:
+        async def read_metadata() -> int:
+            await asyncio.sleep(_METADATA_DELAY_SECONDS)
+            await self._load_epoch()
+            return self._get_known_epoch()
+
+        tasks = [asyncio.create_task(self._ask_peers()), asyncio.create_task(read_metadata())]
+        try:
+            for result in asyncio.as_completed(tasks):
+                with contextlib.suppress(RpcError, MetadataUnavailableError):
+                    return await result
+        finally:
+            for task in tasks:
+                task.cancel()
+        return RemoteError("neither the metadata store nor all history nodes confirm the epoch")
+
+    async def _ask_peers(self) -> int:
         context = self._context
         calls = [
             context.network.call(
@@ -172,7 +175,9 @@ class ReferenceClock:
             for node in range(context.spec.scenario.checker.node_count)
             if node != context.index
         ]
-        return await asyncio.gather(*calls)
+        number: int = max([*await asyncio.gather(*calls), self._get_known_epoch()])
+        self._is_reference &= number == self._get_known_epoch()
+        return number
 
 
 def create_successor(epoch: ClockEpoch | None, node: int, clock: MachineClock) -> ClockEpoch:
