@@ -97,4 +97,15 @@ at each exchange, so calls just before an exchange get equal times.
 
 `tests/judge/ordering/test_simulation.py` runs the real reference clocks and encoders on virtual time.
 It gets false findings if each exchange is narrowed to half its round trip, and also if hosts do not
-confirm the epoch.
+confirm the epoch. At first, narrowed exchanges caused findings only by luck: with equal delays in both
+directions, the true time is near the middle of the bounds. The simulated links are now asymmetric.
+
+`python -m benchmarks.separate_machines` ran once on ten 2-core virtual machines, with 1 ms of added delay
+and 1% loss on each. In the bug-free run, three wall clocks were stepped by 30 to 60 minutes, and the
+programs of five machines were paused for 4 to 20 s: each history node, a client host and a server.
+
+| Store | Verdict | Injected blocks reported | False findings | Round trip | Blind interval, median |
+|---|---|---|---|---|---|
+| Bug-free, 200 s | `pass` | | 0 | 4.7 ms | 5.5 ms |
+| `stale_replica`, 1 ms | `fail` | 54 of 70 | 0 | 5.7 ms | 5.5 ms |
+| `dropped_overwrite`, 1 ms | `fail` | 47 of 58 | 0 | 5.0 ms | 5.5 ms |

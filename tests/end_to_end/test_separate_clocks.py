@@ -56,8 +56,7 @@ def find_first_raw_times(clock, local_times):
     return high
 
 
-def count_misordered_calls(spec, clocks, log):
-    replies = decode_replies(log)
+def count_misordered_calls(spec, clocks, replies):
     hosts = spec.get_writer_host(replies["operation"] >> SEQUENCE_BITS)
     begins, ends = np.zeros((2, len(replies)), np.int64)
     for host in range(HOST_COUNT):
@@ -89,11 +88,13 @@ def test_a_correct_store_passes_through_clock_and_process_faults(tmp_path):
     is_exchange = log.records["kind"] == RecordKind.EXCHANGE
     assert log.exchanges["epoch"][is_exchange].max() >= 2
     assert RecordKind.HOST_DROPPED in log.records["kind"]
-    assert count_misordered_calls(spec, clocks, log.records) == 0
+    replies = decode_replies(log.records)
+    assert count_misordered_calls(spec, clocks, replies) == 0
 
-    # The same check fails if the bounds ignore the time that a reply takes.
-    log.exchanges["received_at"][is_exchange] = log.exchanges["sent_at"][is_exchange]
-    assert count_misordered_calls(spec, clocks, log.records) > 0
+    # The same check fails if the intervals are narrowed by their uncertainty.
+    replies["end"] -= replies["end_uncertainty"] * replies["is_estimated"]
+    replies["begin"] += replies["end_uncertainty"] * replies["is_estimated"]
+    assert count_misordered_calls(spec, clocks, np.sort(replies, order="end")) > 0
 
 
 def test_probes_catch_a_stale_window_of_one_millisecond(tmp_path):

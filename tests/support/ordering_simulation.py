@@ -27,7 +27,7 @@ from tests.support.simulation.loop import Process, SimulatedLoop
 from tests.support.simulation.network import METADATA, Fabric, SimulatedMetadata, SimulatedNetwork
 
 HOST_COUNT = 3
-NODE_COUNT = 3
+JUDGE_COUNT = 3
 BLOCK_COUNT = 160
 BURST_INTERVAL_SECONDS = 0.05  # all hosts race on one block at each multiple of it
 TIMEOUT_SECONDS = 0.5
@@ -61,6 +61,20 @@ class Scan:
 class _Metadata(SimulatedMetadata):
     async def get(self, key):
         return (await self.get_prefix(key)).get(key)
+
+
+class _AsymmetricNetwork(SimulatedNetwork):
+    """Delays only its requests or only their replies, which no exchange can tell apart."""
+
+    def __init__(self, fabric, process):
+        super().__init__(fabric, process)
+        self._delays = fabric.random.choice([(0, 0), (0.004, 0), (0, 0.004)])
+
+    async def call(self, *arguments):
+        await asyncio.sleep(self._delays[0])
+        response = await super().call(*arguments)
+        await asyncio.sleep(self._delays[1])
+        return response
 
 
 class _JournalStream:
@@ -243,7 +257,7 @@ class OrderingSimulation:
             spec=SimpleNamespace(layout=LAYOUT, scenario=Scenario()),
             name=name,
             index=int(name.rpartition("-")[2]),
-            network=SimulatedNetwork(self.fabric, Process(self.loop, name)),
+            network=_AsymmetricNetwork(self.fabric, Process(self.loop, name)),
             metadata=_Metadata(self.fabric, self._metadata_entries, name, self.store_process),
         )
         return self._contexts[name]
@@ -256,7 +270,7 @@ class OrderingSimulation:
         return task
 
     async def _run(self, seconds, has_faults):
-        for index in range(NODE_COUNT):
+        for index in range(JUDGE_COUNT):
             self._boot_machine(f"judge-{index}")
             self._start_node(f"judge-{index}")
         for index in range(HOST_COUNT):
