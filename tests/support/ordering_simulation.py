@@ -16,6 +16,7 @@ import numpy as np
 
 from stamphunt.judge.client import HistoryClient
 from stamphunt.judge.ordering import encoder, machine_clock
+from stamphunt.judge.ordering.host_watch import HOST_TIMEOUT_SECONDS
 from stamphunt.judge.ordering.machine_clock import ClockSimulation, MachineClock
 from stamphunt.judge.ordering.reference_clock import ReferenceClock
 from stamphunt.judge.ordering.rows import concatenate_rows
@@ -284,6 +285,9 @@ class OrderingSimulation:
         )
         for host in self._hosts:
             await host.relay
+        await asyncio.sleep(HOST_TIMEOUT_SECONDS)
+        for index in range(HOST_COUNT):  # an append of a dead relay may have rejoined its host
+            self.appends.append(make_control_record(RecordKind.HOST_DROPPED, content=index))
         await self._scan_store(history, self.loop.time() + 1)
 
     async def _scan_store(self, history, end_seconds):

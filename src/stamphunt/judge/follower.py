@@ -34,8 +34,7 @@ logger = logging.getLogger(__name__)
 
 _CHUNK_RECORDS = 1 << 16
 _POLL_SECONDS = 1.0
-# Without a waiting request, records collect this long: a call per commit would waste CPU.
-_BATCH_SECONDS = 0.02
+_BATCH_SECONDS = 0.1  # a read of the journal per commit would waste CPU
 _MAX_SILENCE_SECONDS = 3.0
 _MAX_WATERMARK_WAIT_SECONDS = 2.0  # of one request; less than the timeout of any caller
 _LOOKUP_TIMEOUT_SECONDS = 30.0
@@ -257,16 +256,22 @@ class ShardFollower:
                 if not is_behind:
                     is_replaying, self._caught_up_at = False, time.monotonic()
                     self._pending_since = None
-                    is_required = self._required_position > state.ordered.position
-                    if not is_required and 0 < len(chunk.records) < _CHUNK_RECORDS:
-                        self._demand.clear()
-                        with contextlib.suppress(TimeoutError):
-                            async with asyncio.timeout(_BATCH_SECONDS):
-                                await self._demand.wait()
+                    if 0 < len(chunk.records) < _CHUNK_RECORDS:
+                        await self._collect_records(state)
                     reading = asyncio.create_task(self._read_chunk(end, _POLL_SECONDS))
         finally:
             reading.cancel()
             self._read_started_at = None
+
+    async def _collect_records(self, state: ShardState) -> None:
+        """Wait for more records, unless a request needs them and no watermark delays it anyway."""
+        if state.ordered.stage.get_host_watermarks():
+            await asyncio.sleep(_BATCH_SECONDS)
+        elif self._required_position <= state.ordered.position:
+            self._demand.clear()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_BATCH_SECONDS):
+                    await self._demand.wait()
 
     async def _read_chunk(self, position: int, wait_seconds: float) -> LogChunk:
         self._read_started_at = time.monotonic()

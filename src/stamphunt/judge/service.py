@@ -5,7 +5,6 @@ for it. The judge is a function of the committed log, so several may follow one 
 """
 
 import asyncio
-import ctypes
 import os
 import sys
 import time
@@ -19,6 +18,7 @@ from stamphunt.journal.client import JournalClient
 from stamphunt.judge import protocol
 from stamphunt.judge.follower import ShardFollower
 from stamphunt.judge.judge import Judge
+from stamphunt.judge.memory import release_unused_memory
 from stamphunt.judge.operation_index.operations import OperationFinder
 from stamphunt.judge.ordering.machine_clock import create_machine_clock
 from stamphunt.judge.ordering.reference_clock import ReferenceClock
@@ -41,12 +41,6 @@ _IDLE_SECONDS = 60.0  # after which a shard of another node is no longer followe
 _CATCH_UP_SECONDS = 20.0  # after which `explain` gets the state at an earlier position
 _MAX_READ_BYTES = 16 << 20
 _SWITCH_INTERVAL_SECONDS = 0.0005  # a request waits this long for the GIL of an index thread
-
-
-def _release_free_memory() -> None:
-    """glibc keeps freed memory in one arena per thread, and every shard restart has new threads."""
-    if trim_heap := getattr(ctypes.CDLL(None), "malloc_trim", None):  # only in glibc
-        trim_heap(0)
 
 
 class JudgeService:
@@ -83,6 +77,7 @@ class JudgeService:
     async def run(self) -> None:
         sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
         async with asyncio.TaskGroup() as group:
+            group.create_task(release_unused_memory())
             group.create_task(self._clock.run())
             await self._follow_shards()
 
@@ -94,7 +89,6 @@ class JudgeService:
                 self._get_follower(shard)
             while True:
                 await asyncio.sleep(_IDLE_SECONDS / 4)
-                await asyncio.to_thread(_release_free_memory)
                 for shard, follower in list(self._followers.items()):
                     is_idle = time.monotonic() - follower.used_at > _IDLE_SECONDS
                     if is_idle and shard not in own_shards:

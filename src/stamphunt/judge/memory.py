@@ -1,0 +1,22 @@
+"""Keeps the memory of a judge process flat over a long run. See journal/judge-service.md."""
+
+import asyncio
+import ctypes
+import gc
+
+_INTERVAL_SECONDS = 20.0
+_M_ARENA_MAX = -8
+
+
+async def release_unused_memory() -> None:
+    """Run until cancelled. Start it before the process has threads."""
+    library = ctypes.CDLL(None)
+    is_glibc = hasattr(library, "malloc_trim")
+    if is_glibc:
+        library.mallopt(_M_ARENA_MAX, 1)  # malloc_trim does not shrink the arena of a thread
+    while True:
+        await asyncio.sleep(_INTERVAL_SECONDS)
+        # A closed shard is a few objects with large arrays, which never trigger a full collection.
+        gc.collect()
+        if is_glibc:
+            library.malloc_trim(0)
