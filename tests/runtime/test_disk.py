@@ -108,6 +108,18 @@ def test_sync_covers_the_changes_of_a_killed_process(tmp_path):
     assert collect_outcomes(tmp_path, restart_and_sync) == [{"b": NEW}]
 
 
+def test_power_loss_ignores_the_leftovers_in_a_reused_undo_file(tmp_path):
+    def write_twice(disk, directory):
+        file = create_synced_file(disk, directory / "a", OLD * 16)
+        file.write(0, NEW)
+        file.write(4096, NEW)
+        file.sync()
+        file.write(0, OLD)
+
+    contents = {outcome["a"] for outcome in collect_outcomes(tmp_path, write_twice)}
+    assert contents == {first + OLD * 7 + NEW + OLD * 7 for first in (OLD, NEW)}
+
+
 def test_stalled_sync_covers_only_earlier_writes(tmp_path, monkeypatch):
     def write_during_sync(disk, directory):
         file = create_synced_file(disk, directory / "a", OLD * 2)

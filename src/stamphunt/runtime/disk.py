@@ -122,10 +122,10 @@ class VolatileFile(File):
 
     def sync(self) -> None:
         with self._undo_log.lock:
-            obsolete_paths = self._undo_log.begin_sync(self.descriptor)
+            last_number = self._undo_log.begin_sync(self.descriptor)
         super().sync()
         with self._undo_log.lock:
-            self._undo_log.finish_sync(obsolete_paths)
+            self._undo_log.finish_sync(last_number)
 
     def close(self) -> None:
         self._disk.release_undo_log(self._inode)
