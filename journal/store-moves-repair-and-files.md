@@ -39,7 +39,7 @@ Repairing a block that nobody reads means reading everything within the heal win
 30 MiB per server and impossible at 10 GiB. Watching the files for foreign writes would be cheap at any
 size, but no real disk announces its corruption. So the contract promises repair only where the scrub
 fits, and runs without `corrupt_disk` pay nothing. A store that repairs during `verify` would remove
-the evidence that the user asks for, so repair starts with the first client write.
+the evidence that the user asks for, so it does not.
 
 ## File operations
 

@@ -1,13 +1,10 @@
-"""Whether a client has written yet. Before that, a server injects no bug and repairs no damage.
-
-So the prefill is clean, and `verify` and a continued run see the replicas as they were left.
-"""
+"""Whether a client has written yet. Until then no bug is injected, so the prefill is clean."""
 
 import asyncio
 
 from stamphunt.runtime.context import NodeContext
 
-_MARKER_FILE = "filestore-client-load"  # outlives a restart of all servers
+_MARKER_FILE = "filestore-client-load"  # for the bugs in a server's recovery
 _FIRST_BULK_SESSION_ID = 1 << 32  # sessions of the preflight check, the prefill and the read-back
 
 

@@ -76,9 +76,8 @@ class Group:
     async def _monitor_damage(self) -> None:
         """Scrub the replica, and report its damaged blocks to the primary."""
         contract, files = self._server.node.spec.contract, self._storage.files
-        if not contract.repairs_corruption:
+        if not contract.repairs_corruption or self._server.node.is_verify:
             return
-        await self._server.client_load.has_started.wait()
         files.enable_damage_detection()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(scrub_replica(files, self._group_index, contract.heal_window))
