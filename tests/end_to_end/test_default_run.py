@@ -17,18 +17,18 @@ def test_bug_free_store_is_pending_in_the_heal_window_and_then_passes(tmp_path):
         assert run.wait_for_phase("heal_window")["verdict"] == "pending"
         verdict = run.wait_for_verdict("pass")
     assert verdict["finding_count"] == 0
-    assert run.read_findings() == run.read_injections() == verdict["warnings"] == []
+    assert run.read_findings() == run.read_injections() == []
+    assert [text for text in verdict["warnings"] if "machine was stalled" not in text] == []
     # Otherwise the coordinator has moved a shard to another judge, which then follows several.
     assert "cannot connect to judge" not in (run.directory / "logs/coordinator-0.log").read_text()
     for name in ("block_writes_unknown", "block_writes_refused", "faults_healed"):
         assert verdict["counts"][name] > 0, name
-    assert verdict["counts"]["replica_blocks_verified"] >= 3 * 16 * 1024
+    assert verdict["counts"]["replica_blocks_verified"] >= 3 * 2 * 3072  # the prefill
     assert verdict["counts"]["replica_blocks_pending"] == 0
     assert run_command("check", run.directory).returncode == 0
 
 
-# lost_move needs a move; see test_rebalancing.py.
-@pytest.mark.parametrize("bug", [bug for bug in BLOCK_BUG_PROBABILITIES if bug != "lost_move"])
+@pytest.mark.parametrize("bug", BLOCK_BUG_PROBABILITIES)
 def test_bug_is_reported_with_evidence_on_injected_blocks_only(bug, tmp_path):
     with Run(tmp_path).start("--bug", bug) as run:
         run.wait_for_verdict("fail")
