@@ -21,13 +21,17 @@ Only the last was built. Details that mattered:
 - **The window for a torn record.** On tmpfs, a record is unsynced for microseconds, so a kill would
   almost never tear one. A power loss therefore stalls syncs for 50 ms first. Every node under load
   then has a sync in progress.
-- **A sync covers only earlier writes.** It starts a new undo file, and deletes the older ones when it
+- **A sync covers only earlier writes.** It starts a new undo file, and frees the older ones when it
   returns. Otherwise a store that counts writes during a sync as synced would pass.
 - **Inode numbers are reused.** An undo log that is named only by inode could be applied to another
   file. Each one holds a hard link to its file.
 - **Names are durable in order,** as in a journaling file system. Reverting any subset would be closer
   to what POSIX allows, but has no obvious meaning for chains of renames. The price: a missing sync of
   one directory is hidden by the sync of a later change in another.
+- **The cost.** The first version created and deleted an undo file per commit. They are now reused.
+  Servers' CPU milliseconds per write and read on ext4, in three alternating runs of
+  `benchmarks.filestore --only requests`: 2.9, 2.9 and 2.5 without the emulation; 4.2, 4.1 and 3.4 with
+  new files; 3.0, 3.6 and 3.6 with reused ones.
 
 `tests/filestore/test_power_loss.py` shows both errors, and the correct store on the same 20 seeds.
 The journal's tests with real processes passed unchanged on the new emulation.

@@ -48,5 +48,36 @@ it destroys the target. That is now the bug `lost_rename`. Inodes with hard link
 cheap, but need reference counts that heal correctly. The log states results by path instead, and a
 rename copies the file, which is affordable for small files.
 
+A real bug in the first version: the rename of a directory logged only the removal of the directory
+itself. If a new directory took the old name while a replica was down, the heal found a directory on both
+sides, and left the old files in it. Random operations under faults had passed 40 seeds without showing
+this. A test with 40 clients and one long outage showed it once. A rename now names every path that it
+removes.
+
 Writes are buffered in the client. A buffer in the primary would show unsynced data to other hosts,
 but every handover and move would lose it, also when no fault is active.
+
+## CPU time at a light load
+
+Each of 400 servers gets about 50 writes and 50 reads a second, so it has nothing to batch, and pays
+for wake-ups. These are the servers' CPU milliseconds per write and read, in three alternating runs of
+`python -m benchmarks.filestore --only requests`, on ext4 in an 8-core virtual machine. Gateways add
+0.3 to 0.55 in every variant.
+
+| Variant | Runs |
+|---|---|
+| Before | 3.66, 3.76, 3.27 |
+| Commit on the event loop while the disk is fast | 3.27, 3.13, 2.62 |
+| Confirm a round of reads with one follower | 3.68, 3.27, 2.44 |
+| Both (kept) | 3.01, 2.59, 2.34 |
+
+Wrong guess: removing almost half of the wake-ups would almost halve the time. It saved a quarter. The
+profile is now flat, with `fdatasync` and sending at a tenth each. Not built: read leases, which would
+make the bug-free store depend on clocks, and dropping the reservation, which refusals need.
+
+A tenth of the full shape (`benchmarks.scale --servers 40 --rate-per-server 50`, one run on the same
+machine) acknowledged 1,963 of 2,000 block writes/s. The store used 2.8 cores, and the checker 3.8. At
+that cost, the full shape does not fit on 32 cores.
+
+In the most fragmented load of `randomized`, checksums and the scrub raised 18 servers from 2.1 to 2.9
+cores (one run each, on a busy machine).

@@ -7,8 +7,9 @@ from random import Random
 import pytest
 
 from stamphunt.filestore.bugs import FILE_BUG_PROBABILITIES
+from stamphunt.filestore.topology import GroupTopology
 from tests.support.filestore_cluster import StoreCluster
-from tests.support.filestore_files import FileLoad
+from tests.support.filestore_files import FileLoad, read_tree
 from tests.support.nodes import wait_until
 
 
@@ -66,3 +67,24 @@ async def test_bug_affects_only_the_directories_of_logged_files(tmp_path, bug):
         affected = load.misread_directories | await load.find_wrong_directories()
         logged = {"/".join(entry["file"].split("/")[:2]) for entry in cluster.read_injections()}
         assert affected and affected <= logged
+
+
+async def test_heal_empties_a_directory_that_was_renamed_and_made_again(tmp_path):
+    async with StoreCluster(tmp_path) as cluster:
+        session = await cluster.target.open_file_session(0, 2)
+        top = f"{cluster.layout.directory}/top"
+        await session.make_directory(top)
+        await session.make_directory(f"{top}/old")
+        await session.create_file(f"{top}/old/a")
+        await session.create_file(f"{top}/b")  # the replicas now track only this change
+        membership = (await cluster.get_memberships())[
+            GroupTopology(cluster.spec).get_path_group(top)
+        ]
+        follower = next(index for index in membership.servers[1:] if index != membership.primary)
+        with cluster.stop(f"server-{follower}"):
+            await session.list_directory(top)  # returns once the follower is dropped
+            await session.rename(f"{top}/old", f"{top}/new")
+            await session.make_directory(f"{top}/old")
+        await wait_until(lambda: cluster.target.is_healed([0, 1, 2]))
+        replica = read_tree(cluster.directory / f"server-{follower}/files" / top)
+        assert replica == {"b": b"", "new": None, "new/a": b"", "old": None}

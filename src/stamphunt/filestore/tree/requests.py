@@ -80,13 +80,15 @@ def _plan_rename(tree: FileTree, path: str, new_path: str) -> list[FileUpdate]:
             _check_empty_directory(tree, new_path)
         else:
             _check_type(tree, new_path, EntryType.FILE)
+    sources = tree.list_subtree(path)
     targets = [
         structs.replace(
             tree.read_entry(source), path=new_path + source[len(path) :], is_rename_target=True
         )
-        for source in tree.list_subtree(path)
+        for source in sources
     ]
-    return [*targets, FileUpdate(path, EntryType.ABSENT)]
+    # Each source is named, because a heal compares only the paths that updates have named.
+    return targets + [FileUpdate(source, EntryType.ABSENT) for source in reversed(sources)]
 
 
 def _check_empty_directory(tree: FileTree, path: str) -> None:
