@@ -76,6 +76,9 @@ call_for_all_servers() {
 
 # fill_disk NUMBER: allocate all free space in the file "filler". stamphunt has its own filler.
 fill_disk() {
+  local free_size
+  free_size=$(($(stat --file-system --format '%a * %S' "$WORK/disk$1")))
+  fallocate --length $((free_size * 9 / 10)) "$WORK/disk$1/filler"
   cat /dev/zero >>"$WORK/disk$1/filler" 2>/dev/null || true
 }
 

@@ -10,6 +10,7 @@ set -euo pipefail
 . "$EXAMPLES/gluster/volume.sh"
 
 SERVER_COUNT=${SERVER_COUNT:-6}
+BRICK_SIZE=3G # a campaign keeps the files of its failed runs
 
 start_store() {
   local number
@@ -56,15 +57,16 @@ is_volume_healed() {
 create_brick() (
   flock 9
   local disks=("$WORK"/disk*.img)
-  create_disk ${#disks[@]} 512M
+  create_disk ${#disks[@]} "$BRICK_SIZE"
   get_server_name ${#disks[@]}
 ) 9>"$WORK/disks.lock"
 
 # has_migration_ended ARGUMENT...: the arguments of `gluster volume`, without "status".
 has_migration_ended() { [[ $(gluster volume "$@" status) =~ completed|failed\ |stopped ]]; }
 
-# A rebalance stops when a replica set loses its quorum.
+# A fault can make a rebalance fail, and can leave it marked as running.
 run_rebalance() {
+  gluster --mode=script volume rebalance v stop >/dev/null 2>&1 || true
   gluster volume rebalance v start force && wait_until has_migration_ended rebalance v &&
     [[ $(run_gluster volume rebalance v status | tee /dev/stderr) == *completed* ]]
 }

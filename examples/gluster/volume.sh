@@ -22,7 +22,7 @@ create_volume() {
   local bricks=() index mount_point
   for ((index = 0; index < ${1:-3}; index++)); do
     mkdir "$WORK/disk$index"
-    truncate -s 512M "$WORK/disk$index.img"
+    truncate -s "${BRICK_SIZE:-512M}" "$WORK/disk$index.img"
     mkfs.xfs -q "$WORK/disk$index.img"
     mount -o loop "$WORK/disk$index.img" "$WORK/disk$index"
     bricks+=("192.0.2.1:$WORK/disk$index/brick")
@@ -31,9 +31,10 @@ create_volume() {
   glusterd --pid-file /run/glusterd.pid
   gluster --mode=script volume create v replica 3 "${bricks[@]}" force >/dev/null
   # Client caches would hide acknowledged writes, which the preflight check refuses.
+  # The health check would end a brick whose disk is full, and nothing would restart it.
   gluster --mode=script volume set v performance.strict-o-direct on performance.write-behind off \
     performance.quick-read off performance.open-behind off performance.stat-prefetch off \
-    ${VOLUME_OPTIONS:-} >/dev/null
+    storage.health-check-interval 0 ${VOLUME_OPTIONS:-} >/dev/null
   gluster volume start v >/dev/null
   for mount_point in A B; do
     glusterfs --volfile-server 192.0.2.1 --volfile-id v --direct-io-mode=enable \
