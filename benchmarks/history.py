@@ -73,21 +73,24 @@ class Load:
             self.window_count += BATCH_WINDOWS
 
     async def append_batches(self, batches, writes_per_second=None):
-        due_at = time.monotonic()
+        due_at, samples = time.monotonic(), []
         for batch in batches:
-            await asyncio.gather(*map(self._append_records, self._cluster.indexes, batch))
+            samples += await asyncio.gather(*map(self._append_records, self._cluster.indexes, batch))
             if writes_per_second:
                 due_at += len(batch) * BATCH_WINDOWS * WINDOW_WRITES / writes_per_second
                 await asyncio.sleep(due_at - time.monotonic())
         await self._cluster.history.wait_for_judges()
+        self.samples += samples
 
     def draw_sample(self):
         return self.samples[self._random.integers(len(self.samples))]
 
     async def _append_records(self, shard, records):
         position = await self._cluster.journal.append(shard, records)
-        await self._cluster.history.get_status(shard, position - MAX_UNJUDGED_RECORDS)
-        self.samples.append((int(records["address"][0]), int(records["operation"][0])))
+        get_status = self._cluster.history.get_status
+        while (await get_status(shard)).log_position < position - MAX_UNJUDGED_RECORDS:
+            await asyncio.sleep(0.01)
+        return int(records["address"][0]), int(records["operation"][0])
 
 
 def run_command(*arguments, stdout=subprocess.PIPE):
@@ -276,7 +279,7 @@ async def measure_growth(directory, options, report):
                 request = protocol.EventRequest(shard, 0, 0, False, 0.0)
                 assert not (await history.call(shard, protocol.GET_EVENTS, request)).events
             lag = sum(status.lag_histogram for status in statuses) - before
-            record_count = sum(status.position for status in statuses)
+            record_count = sum(status.log_position for status in statuses)
             copy_count = len(cluster.indexes) * record_count
             entry_bytes = 0
             for shard in cluster.indexes:

@@ -1,5 +1,7 @@
 """Histories with known true times. The round trip is 2 ms unless a test says otherwise."""
 
+import itertools
+
 import pytest
 
 from stamphunt.judge.operation_index.operations import OperationFinder
@@ -190,6 +192,21 @@ async def test_a_missing_outcome_is_lost_history(tmp_path):
     judge = await judge_log(log, 0.5, tmp_path)
     assert judge.ordered.judge.history_lost
     assert judge.violations == []
+
+
+async def test_lost_records_at_any_position_cause_no_finding(tmp_path):
+    log = ScriptedLog()
+    writer, reader = log.hosts
+    for seconds in (0.1, 0.3, 0.5):
+        reader.add_read(1, writer.add_write(1, seconds, seconds + 0.01), seconds, seconds + 0.05)
+        log.ship_records(seconds + 0.1)
+    records = log.finish_log(1)
+    for start, end in itertools.combinations(range(0, len(records), 2), 2):
+        judge = LogJudge(records, tmp_path)
+        await judge.apply_records(start)
+        judge.ordered.skip_gap(end)
+        assert await judge.apply_records() == []
+        assert judge.ordered.judge.history_lost
 
 
 async def test_bounds_across_missed_exchanges_count_as_wide(tmp_path):

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from stamphunt.judge.jit import subroutine
-from stamphunt.model.arrays import RecordArray
+from stamphunt.model.arrays import Int64Array, RecordArray
 
 MAX_DRIFT_PPM = 200
 MAX_EXCHANGE_GAP_NANOSECONDS = 2_000_000_000
@@ -33,30 +33,30 @@ class ClockRange(NamedTuple):
 
 
 @subroutine
-def find_lower_neighbors(exchanges: RecordArray, local_time: int) -> tuple[int, int]:
-    """Return the indexes of the exchanges that ended last before and first after `local_time`.
-
-    They are -1 and `len(exchanges)` if there is none. A frozen clock makes equal times ambiguous.
-    """
-    after = len(exchanges)
-    while after > 0 and exchanges[after - 1]["received_at"] > local_time:
+def _find_neighbors(times: Int64Array, local_time: int) -> tuple[int, int]:
+    """Equal times are skipped, because a frozen clock makes their order unknown."""
+    after = len(times)
+    while after > 0 and times[after - 1] > local_time:
         after -= 1
     before = after - 1
-    while before >= 0 and exchanges[before]["received_at"] == local_time:
+    while before >= 0 and times[before] == local_time:
         before -= 1
     return before, after
 
 
 @subroutine
+def find_lower_neighbors(exchanges: RecordArray, local_time: int) -> tuple[int, int]:
+    """Return the indexes of the exchanges that ended last before and first after `local_time`.
+
+    They are -1 and `len(exchanges)` if there is none.
+    """
+    return _find_neighbors(exchanges["received_at"], local_time)
+
+
+@subroutine
 def find_upper_neighbors(exchanges: RecordArray, local_time: int) -> tuple[int, int]:
     """Like `find_lower_neighbors`, by the times at which the exchanges began."""
-    after = len(exchanges)
-    while after > 0 and exchanges[after - 1]["sent_at"] > local_time:
-        after -= 1
-    before = after - 1
-    while before >= 0 and exchanges[before]["sent_at"] == local_time:
-        before -= 1
-    return before, after
+    return _find_neighbors(exchanges["sent_at"], local_time)
 
 
 @subroutine
