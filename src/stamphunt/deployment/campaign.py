@@ -43,7 +43,9 @@ def combine_verdicts(runs: list[CampaignRun], is_finished: bool) -> tuple[Outcom
     """Return the worst verdict of `runs`. Only a finished campaign with a run can pass."""
     results: list[tuple[Outcome, str]] = []
     for outcome in _OUTCOMES_BY_SEVERITY:
-        if selected := [run for run in runs if run.verdict == outcome]:
+        if selected := sorted(
+            (run for run in runs if run.verdict == outcome), key=lambda run: run.seed
+        ):
             seeds = join_limited([str(run.seed) for run in selected], 8)
             reason = f"{outcome} in {len(selected):,} of {format_count(len(runs), 'run')}"
             results.append(
