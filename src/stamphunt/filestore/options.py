@@ -21,8 +21,11 @@ class ReferenceOptions(Section, frozen=True, kw_only=True):
     move_rate: Size = 16 * MIB  # bytes per second at which one replica moves
     # The changed extents that a replica tracks for a heal. None means as many as the log holds.
     max_dirty_extents: Annotated[int, Meta(ge=1)] | None = None
+    max_log_segment_size: Size = 128 * MIB
 
     def __post_init__(self) -> None:
+        if self.max_log_segment_size < 256 * KIB:
+            raise ValueError(f"max_log_segment_size={self.max_log_segment_size} is below 256KiB")
         if self.bug_window <= 0:
             raise ValueError(f"bug_window={self.bug_window} must be greater than 0")
         if self.move_rate == 0:

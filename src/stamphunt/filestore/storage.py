@@ -37,7 +37,6 @@ _SPACE_RETRY_SECONDS = 0.25
 _ENCODED_EXTENT_BYTES = 12
 _MAX_SNAPSHOT_BYTES = 4 * MIB
 _SEGMENT_SECONDS = 4
-_MAX_SEGMENT_BYTES = 128 * MIB
 _ENCODER = msgpack.Encoder()
 _decode_change = msgpack.Decoder(Change).decode
 
@@ -65,7 +64,7 @@ def _compute_segment_bytes(scenario: Scenario, server_count: int) -> int:
     load_bytes = _SEGMENT_SECONDS * rate * scenario.block_size * REPLICA_COUNT / server_count
     # Many servers usually share one disk, so they get smaller logs.
     min_bytes = min(max(256 // server_count, 4), 16) * MIB
-    return min(max(int(load_bytes), min_bytes), _MAX_SEGMENT_BYTES)
+    return min(max(int(load_bytes), min_bytes), parse_options(scenario).max_log_segment_size)
 
 
 class Storage:
