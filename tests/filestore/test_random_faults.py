@@ -64,6 +64,7 @@ async def test_store_is_linearizable_and_converges(tmp_path, seed):
         volatile=seed % 2 == 0,
         use_proxies=True,
         repairs_corruption=seed % 3 == 0,
+        max_log_segment_size=(256 << 10) if seed % 4 == 0 else (128 << 20),
         spare_server_count=1,
         move_rate=512 * block_size,
         max_dirty_extents=random.choice([None, 20]),
