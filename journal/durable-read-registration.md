@@ -1,5 +1,7 @@
 # Reads wait for a durable registration
 
+Superseded: reads are no longer registered. See [plans-and-spools.md](plans-and-spools.md).
+
 ## Problem
 
 A read must be registered before it is issued, so that its begin position precedes the real read.
