@@ -21,7 +21,6 @@ from stamphunt.targets.protocol import BlockStatus
 from stamphunt.workload import control_link, relay
 from tests.support.workload import (
     FENCING_CONTRACT,
-    PLACEMENT,
     Call,
     assert_history_is_complete,
     get_call_blocks,
@@ -182,38 +181,6 @@ async def test_no_call_follows_a_fence_of_a_higher_sequence(tmp_path):
         store = harness.store
         store.handle_call = delay_reads_and_fail_writes
         await harness.wait_until(lambda: len(store.fence_calls) > 300)
-
-
-async def test_errors_count_only_outside_faults(tmp_path):
-    def fail_odd_files_and_file_2(call):
-        call.reply() if split_address(call.addresses[0])[0] else call.finish()
-
-    def prepare(harness):
-        harness.store.handle_call = fail_odd_files_and_file_2
-        harness.timeline.begin_fault(4)
-        harness.timeline.begin_fault(1, role="client")
-
-    async with run_load(tmp_path, prepare=prepare) as harness:
-        await harness.wait_for_calls(500)
-        await harness.drain()
-    expected = Counter()
-    for call in harness.store.calls:
-        if harness.spec.get_writer_host(split_stamp(call.operation)[0]) == 0:
-            expected[split_address(call.addresses[0])[0], call.is_write] += len(call.addresses)
-    counts = [expected[key] for key in [(0, True), (2, True), (0, False), (2, False)]]
-    assert all(counts)
-    assert list(structs.astuple(harness.controller.outcomes_outside_faults)) == counts
-
-
-async def test_relays_follow_a_changed_placement(tmp_path):
-    async with run_load(tmp_path) as harness:
-        event = harness.timeline.begin_fault(9)  # a server that has no data yet
-        await harness.wait_for_calls(200)
-        assert harness.controller.get_fault_block_writes(event.id) == 0
-        harness.placement = structs.replace(PLACEMENT, replica_sets=[[0, 1, 2], [3, 4, 9]])
-        await harness.wait_until(lambda: harness.controller.get_fault_block_writes(event.id))
-        await harness.drain()
-    assert_history_is_complete(harness)
 
 
 async def test_outcomes_are_per_block_and_only_unknown_blocks_are_fenced(tmp_path):

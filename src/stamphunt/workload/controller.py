@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import secrets
 import time
 from collections import Counter
@@ -41,6 +42,7 @@ from stamphunt.workload.statistics import add_packed_histogram
 
 _TICK_SECONDS = 0.02
 _REFRESH_INTERVAL_SECONDS = 0.2  # of the control, while the timeline does not change
+_MAX_SYNC_GAP_SECONDS = 2 * SYNC_INTERVAL_SECONDS
 _STATUS_POLL_SECONDS = 0.05  # while waiting for the relays
 
 
@@ -71,6 +73,8 @@ class LoadController:
         self._poll_ended = asyncio.Event()
         self._statuses: dict[int, HostStatus] = {}
         self._status_times: dict[int, float] = {}
+        # By host: how many more reports cover a time in which its relay could not hear of faults.
+        self._uninformed_report_counts: dict[int, int] = {}
         self._quarantine_expiries: dict[int, float] = {}  # by address
         self._interval = SampleInterval()
         self._offered_until = time.monotonic()
@@ -192,6 +196,9 @@ class LoadController:
 
     async def _handle_sync(self, request: SyncRequest, _: Connection) -> SyncReply:
         host_index, status = request.host_index, request.status
+        if time.monotonic() - self._status_times.get(host_index, -math.inf) > _MAX_SYNC_GAP_SECONDS:
+            # This request may have been delayed, and the next one then covers that delay.
+            self._uninformed_report_counts[host_index] = 2
         self._statuses[host_index], self._status_times[host_index] = status, time.monotonic()
         self._late_writes.record_contact(host_index)
         self._add_counts(host_index, status.counts)
@@ -221,7 +228,10 @@ class LoadController:
 
     def _add_counts(self, host_index: int, counts: LoadCounts) -> None:
         self._interval.add_counts(host_index, counts)
-        self.outcomes_outside_faults += counts.outcomes_outside_faults
+        if self._uninformed_report_counts[host_index]:
+            self._uninformed_report_counts[host_index] -= 1
+        elif host_index not in self._control.faults.excused_hosts:
+            self.outcomes_outside_faults += counts.outcomes_outside_faults
         wait_seconds = counts.longest_journal_wait_seconds
         self.journal_wait_max_seconds = max(self.journal_wait_max_seconds, wait_seconds)
         add_packed_histogram(self.journal_wait_histogram, counts.journal_waits)

@@ -1,0 +1,77 @@
+"""What the relays count for the verdict: errors outside faults, and writes during them."""
+
+import asyncio
+from collections import Counter
+
+from msgspec import structs
+
+from stamphunt.model.content import split_stamp
+from stamphunt.model.layout import split_address
+from stamphunt.model.records import RecordKind
+from stamphunt.model.run import COORDINATOR
+from stamphunt.transport.network import Network
+from tests.support.workload import (
+    PLACEMENT,
+    Call,
+    assert_history_is_complete,
+    run_load,
+)
+
+
+async def test_errors_count_only_outside_faults(tmp_path):
+    def fail_odd_files_and_file_2(call):
+        call.reply() if split_address(call.addresses[0])[0] else call.finish()
+
+    def prepare(harness):
+        harness.store.handle_call = fail_odd_files_and_file_2
+        harness.timeline.begin_fault(4)
+        harness.timeline.begin_fault(1, role="client")
+
+    async with run_load(tmp_path, prepare=prepare) as harness:
+        await harness.wait_for_calls(500)
+        await harness.drain()
+    expected = Counter()
+    for call in harness.store.calls:
+        if harness.spec.get_writer_host(split_stamp(call.operation)[0]) == 0:
+            expected[split_address(call.addresses[0])[0], call.is_write] += len(call.addresses)
+    counts = [expected[key] for key in [(0, True), (2, True), (0, False), (2, False)]]
+    assert all(counts)
+    assert list(structs.astuple(harness.controller.outcomes_outside_faults)) == counts
+
+
+async def test_errors_during_a_fault_that_a_relay_did_not_hear_of_do_not_count(
+    tmp_path, monkeypatch
+):
+    async def call_unless_cut_off(network, name, *arguments):
+        if name == COORDINATOR and not is_connected.is_set():
+            cut_off_networks.add(network)
+            await is_connected.wait()
+        return await call(network, name, *arguments)
+
+    call, is_connected, cut_off_networks = Network.call, asyncio.Event(), set()
+    async with run_load(tmp_path, spot_checks_per_second=0, operation_timeout=5.0) as harness:
+        await harness.wait_for_calls(100)
+        monkeypatch.setattr(Network, "call", call_unless_cut_off)
+        await harness.wait_until(lambda: len(cut_off_networks) == 2)
+        event = harness.timeline.begin_fault(0, role="metadata")
+        harness.store.handle_call = Call.reply
+        await asyncio.sleep(1.5)
+        harness.store.handle_call = Call.finish
+        harness.timeline.end_fault(event)
+        controller, before = harness.controller, harness.controller.outcomes_outside_faults
+        is_connected.set()
+        await harness.wait_until(lambda: controller.outcomes_outside_faults != before)
+        await harness.drain()
+    assert harness.journal.get_blocks(RecordKind.WRITE_UNKNOWN)
+    assert controller.outcomes_outside_faults.writes_failed == 0
+
+
+async def test_relays_follow_a_changed_placement(tmp_path):
+    async with run_load(tmp_path) as harness:
+        event = harness.timeline.begin_fault(9)  # a server that has no data yet
+        await harness.wait_for_calls(200)
+        assert harness.controller.get_fault_block_writes(event.id) == 0
+        harness.placement = structs.replace(PLACEMENT, replica_sets=[[0, 1, 2], [3, 4, 9]])
+        await harness.wait_until(lambda: harness.controller.get_fault_block_writes(event.id))
+        await harness.drain()
+    assert_history_is_complete(harness)
