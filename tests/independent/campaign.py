@@ -20,6 +20,7 @@ from tests.independent.cluster_harness import (
     SNAPSHOT_AGE_SECONDS,
     Outage,
     RecordedClusterRun,
+    destroys_copy,
 )
 from tests.independent.harness import RecordedRun, make_fault
 from tests.independent.store import WRITE_DEFECTS, DirectoryStore
@@ -78,10 +79,6 @@ def draw_outage(generator, has_servers):
     is_permanent = role != "server" and generator.random() < 0.1
     duration = None if is_permanent else round(generator.uniform(0.2, 6), 2)
     return Outage(round(at, 2), action, role, index, duration)
-
-
-def destroys_copy(outage):
-    return outage.action in ("wipe", "roll_back") or outage.duration is None
 
 
 def are_compatible(first, second):

@@ -31,6 +31,10 @@ Outage = namedtuple("Outage", "at action role index duration")
 SNAPSHOT_AGE_SECONDS = 2
 
 
+def destroys_copy(outage):
+    return outage.action in ("wipe", "roll_back") or outage.duration is None
+
+
 def send_signal(pids, signal_number):
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
@@ -127,6 +131,9 @@ class RecordedClusterRun(RecordedRun):
             REPLICAS[outage.index] for outage in outages if outage.role == "server"
         }
         self.has_client_outage |= any(outage.role == "client" for outage in outages)
+        self.hosts_without_spools |= {
+            outage.index for outage in outages if outage.role == "client" and destroys_copy(outage)
+        }
         steps = [step for outage in outages for step in self._list_steps(outage)]
         self.wait_for_status(lambda status: status["phase"] not in (None, "starting", "prefill"))
         previous_seconds = 0

@@ -72,6 +72,7 @@ class RecordedRun(Run):
         self.interrupted_replicas = set()  # a finding may list these as unreachable
         self.killed_paths = set()  # the record files that existed when the whole run was killed
         self.has_client_outage = False  # one that the verdict's faults may lack
+        self.hosts_without_spools = set()  # the indexes of client hosts that have lost their disk
         environment = {
             **os.environ,
             "PYTHONPATH": f"{metadata_directory.parent}:{Path(__file__).parents[2]}",
@@ -99,7 +100,8 @@ class RecordedRun(Run):
         if self.store:
             defaults = {
                 "target": {"adapter": "recorded_directories"},
-                "verdict": {"max_error_fraction": 0.2},  # it fails writes without any fault
+                # Without any fault, it fails or delays 3.5% of the writes.
+                "verdict": {"max_error_fraction": 0.2},
             }
         path = self.directory.with_suffix(".toml")
         path.write_text(
@@ -143,6 +145,16 @@ class RecordedRun(Run):
         assert result.returncode == 0, result.stderr
         self.history = [json.loads(line) for line in result.stdout.splitlines()]
         self.scenario = self.verdict["scenario"]
+        self.hosts_without_spools |= {
+            fault["index"]
+            for fault in self.verdict["faults"]
+            if fault["role"] == "client" and fault["action"] in ("power_loss", "wipe_disk")
+        }
+        self.record.writers_without_spool = {
+            writer
+            for writer, client_index in self.record.client_indexes.items()
+            if client_index % self.scenario["workload"]["host_count"] in self.hosts_without_spools
+        }
 
     def check_history(self):
         record, history = self.record, self.history
@@ -151,8 +163,7 @@ class RecordedRun(Run):
         assert_empty(oracle.find_reused_stamps(record, history))
         assert_empty(oracle.find_false_outcomes(record, history))
         assert_empty(oracle.find_order_contradictions(record, history))
-        timeout_seconds = self.scenario["workload"]["operation_timeout"]
-        assert_empty(oracle.find_missing_outcomes(record, history, timeout_seconds))
+        assert_empty(oracle.find_missing_outcomes(record, history))
         if self.store:
             received = self.store.received_writes
             assert_empty(oracle.find_unjournaled_store_writes(received, record, history))
@@ -186,6 +197,7 @@ class RecordedRun(Run):
         assert_empty(oracle.find_illegal_reads(self.record))
         assert_empty(self.find_wrong_stored_blocks())
         assert_empty(oracle.find_unread_blocks(self.record))
+        assert_empty(oracle.find_unplanned_writes(self.record))
         operations = self.record.list_client_operations()  # the closing probes follow the audit
         last_write_time = max(item.begin for item in operations if item.is_write)
         assert self.exit_time - last_write_time > self.verdict["heal_window_seconds"]

@@ -43,6 +43,8 @@ class Record:
     session_counts: Counter = field(default_factory=Counter)
     fences: set = field(default_factory=set)  # (writer, sequence or None)
     closed_writers: set = field(default_factory=set)
+    client_indexes: dict = field(default_factory=dict)  # by writer
+    writers_without_spool: set = field(default_factory=set)  # a fault may have destroyed it
 
     def list_client_operations(self):
         return [item for item in self.operations if item.is_client]
@@ -69,6 +71,8 @@ def load_record(directory):
                         item.stamp, item.checksum = content
             elif event["event"] == "fence":
                 record.fences.add((event["writer"], event["sequence"]))
+            elif event["event"] == "open":
+                record.client_indexes[event["writer"]] = event["client_index"]
             else:
                 record.closed_writers.add(event["writer"])
     return record
@@ -116,9 +120,12 @@ def find_reused_stamps(record, history):
 
 
 def find_missing_intents(record, history):
+    """Every write has an intent. A read has none, so `find_missing_outcomes` covers its absence."""
     events = index_events(history)
     violations = []
     for item in record.list_client_operations():
+        if not item.is_write and item.key not in events:
+            continue
         event = events.get(item.key, {}).get("invoke", {})
         expected = ("write", item.stamp) if item.is_write else ("read", None)
         if (event.get("f"), event.get("value")) != expected:
@@ -150,14 +157,13 @@ def find_false_outcomes(record, history):
     return violations
 
 
-def find_missing_outcomes(record, history, timeout_seconds):
-    """A closed session has every timely outcome. A killed one lacks only its last per file.
+def find_missing_outcomes(record, history):
+    """Every reply is in the history, also one that came after its timeout.
 
-    One file is in one shard, and a shard keeps the order of a client's records.
+    A killed client may lack the replies of its last callback. If its spool was destroyed too, it
+    lacks only its last replies per file: one file is in one shard, which keeps a client's order.
     """
     events = index_events(history)
-    last_callbacks = defaultdict(int)
-    missing = []
     operations = record.list_client_operations()
     # docs/histories.md: a repetition of a reported read of invalid bytes ends with `info`.
     reported = {
@@ -165,25 +171,34 @@ def find_missing_outcomes(record, history, timeout_seconds):
         for item in operations
         if "defect" in events.get(item.key, {}).get("ok", {})
     }
+    last_callbacks, last_journaled_callbacks = defaultdict(int), defaultdict(int)
+    missing = []
     for item in operations:
-        if (item.key[:2], item.checksum) in reported and "info" in events.get(item.key, {}):
-            continue
-        if item.status == "OK" or (item.is_write and item.status == "REFUSED"):
-            if ("ok" if item.status == "OK" else "fail") in events.get(item.key, {}):
-                stream = item.writer, item.file
-                last_callbacks[stream] = max(last_callbacks[stream], item.callback)
-            elif item.end - item.begin < timeout_seconds / 2:
+        last_callbacks[item.writer] = max(last_callbacks[item.writer], item.callback)
+        types = events.get(item.key, {})
+        expected_type = {"OK": "ok", "REFUSED": "fail"}.get(item.status, "invoke")
+        if expected_type not in types:
+            if not ((item.key[:2], item.checksum) in reported and "info" in types):
                 missing.append(item)
+        elif expected_type != "invoke":
+            stream = item.writer, item.file
+            last_journaled_callbacks[stream] = max(last_journaled_callbacks[stream], item.callback)
+
+    def is_required(item):
+        if item.writer in record.closed_writers:
+            return True
+        if item.writer in record.writers_without_spool:
+            return 0 < item.callback < last_journaled_callbacks[item.writer, item.file]
+        return 0 < item.callback < last_callbacks[item.writer]
+
     return [
         f"the outcome of {item} is missing; the history has {list(events.get(item.key, {}))}"
-        for item in missing
-        if item.writer in record.closed_writers
-        or item.callback < last_callbacks[item.writer, item.file]
+        for item in filter(is_required, missing)
     ]
 
 
 def find_order_contradictions(record, history):
-    """An end before a begin in the journal must be one in real time."""
+    """An end before a begin in the export must be one in real time."""
     operations = {item.key: item for item in record.list_client_operations()}
     last_ended = {}
     violations = []
@@ -192,7 +207,7 @@ def find_order_contradictions(record, history):
             continue
         previous = last_ended.get(item.key[:2])
         if event["type"] == "invoke" and previous and previous.end > item.begin:
-            violations.append(f"{previous} ends before {item} begins only in the journal")
+            violations.append(f"{previous} ends before {item} begins only in the export")
         is_end = event["type"] == "ok" or (event["type"] == "fail" and item.is_write)
         if is_end and (not previous or item.end > previous.end):
             last_ended[item.key[:2]] = item
@@ -229,10 +244,31 @@ def find_unjournaled_store_writes(received_writes, record, history):
     return violations
 
 
+def _is_rewrite(item, load_begin):
+    return item.is_write and not item.is_client and item.begin > load_begin
+
+
+def _get_load_begin(record):
+    return min(item.begin for item in record.list_client_operations())
+
+
+def find_unplanned_writes(record):
+    """A closing probe may only rewrite the content that the block's latest read returned."""
+    load_begin, last_contents, violations = _get_load_begin(record), {}, []
+    for item in sorted(record.operations, key=lambda item: item.begin):
+        content = item.stamp, item.checksum
+        if not item.is_write and item.status == "OK":
+            last_contents[item.key[:2]] = content
+        elif _is_rewrite(item, load_begin) and last_contents.get(item.key[:2]) != content:
+            violations.append(f"{item} changes a block without an intent")
+    return violations
+
+
 def group_writes(record):
-    writes = defaultdict(list)
+    """Leave out the closing probes, so that their rewrites make no content legal."""
+    writes, load_begin = defaultdict(list), _get_load_begin(record)
     for item in record.operations:
-        if item.is_write:
+        if item.is_write and not _is_rewrite(item, load_begin):
             writes[item.file, item.block].append(item)
     return writes
 

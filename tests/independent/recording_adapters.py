@@ -37,11 +37,12 @@ class EventLog:
 
 
 class RecordingSession:
-    def __init__(self, session, layout, session_id):
+    def __init__(self, session, layout, client_index, session_id):
         self.max_outstanding_requests = session.max_outstanding_requests
         self._session = session
         self._layout = layout
         self._log = EventLog(session_id)
+        self._log.append("open", client_index=client_index)
         self._request_count = 0
         self._callback_count = 0
 
@@ -103,7 +104,7 @@ class RecordingSession:
 class RecordedReferenceTarget(ReferenceTarget):
     async def open_session(self, client_index, session_id):
         session = await super().open_session(client_index, session_id)
-        return RecordingSession(session, self.context.spec.layout, session_id)
+        return RecordingSession(session, self.context.spec.layout, client_index, session_id)
 
     async def fence_session(self, session_id):
         is_fenced = await super().fence_session(session_id)
@@ -176,7 +177,7 @@ class RecordedDirectoryTarget(Target):
     async def open_session(self, client_index, session_id):
         layout = self.context.spec.layout
         session = ThreadedSession(SocketClient(session_id), layout)
-        return RecordingSession(session, layout, session_id)
+        return RecordingSession(session, layout, client_index, session_id)
 
     def open_replica(self, server_index):
         return DirectoryReplicaReader(Path(os.environ["STORE_ROOT"], f"replica-{server_index}"))

@@ -1,6 +1,8 @@
 """Each check fails when one item of a real, passing run is falsified."""
 
 import copy
+import dataclasses
+import math
 
 from tests.independent import oracle
 from tests.independent.harness import RecordedRun
@@ -32,7 +34,12 @@ def test_each_check_detects_one_falsified_item(tmp_path):
     without_intent = replace_event(write["invoke"])
     assert oracle.find_missing_intents(record, without_intent)
     assert oracle.find_unjournaled_store_writes(store.received_writes, record, without_intent)
-    assert oracle.find_missing_outcomes(record, replace_event(write["ok"]), 20)
+    assert oracle.find_missing_outcomes(record, replace_event(write["ok"]))
+    without_read = [event for event in history if event not in read.values()]
+    assert oracle.find_missing_outcomes(record, without_read)
+    for writers in (set(), set(record.client_indexes)):
+        killed = oracle.Record(operations=record.operations, writers_without_spool=writers)
+        assert oracle.find_missing_outcomes(killed, without_read)
     assert oracle.find_reused_stamps(record, [*history, write["invoke"]])
     wrong_value = replace_event(read["ok"], {**read["ok"], "value": PREFILL})
     assert oracle.find_false_outcomes(record, wrong_value)
@@ -45,6 +52,8 @@ def test_each_check_detects_one_falsified_item(tmp_path):
     stale_read.stamp = 0
     falsified = oracle.Record(operations=[*record.operations, stale_read])
     assert oracle.find_illegal_reads(falsified) == [stale_read]
+    rewrite = dataclasses.replace(stale_read, is_write=True, writer=2**32, begin=math.inf)
+    assert oracle.find_unplanned_writes(oracle.Record(operations=[*record.operations, rewrite]))
     without_read_back = oracle.Record(operations=record.list_client_operations())
     assert oracle.find_unread_blocks(without_read_back)
     store.write_replicas(stale_read.file, stale_read.block, b"x", ["replica-1"])
