@@ -27,7 +27,7 @@ def get_script_key(path: str) -> str:
 
 
 def run_seed(scenario: Path, directory: Path, bug: str, seed: int) -> tuple[str, str]:
-    """Return the bug and the outcome. The directory of an unexpected outcome is kept."""
+    """Return the bug and the outcome. Keep the directory if it needs an explanation."""
     directory = directory / f"{bug}-{seed}"
     command = [sys.executable, "-m", "stamphunt", "run", str(scenario), "--seed", str(seed)]
     command += ["--output-directory", str(directory), *(["--bug", bug] if bug != "none" else [])]
@@ -48,7 +48,7 @@ def run_seed(scenario: Path, directory: Path, bug: str, seed: int) -> tuple[str,
         *(verdict["reasons"][:2] if outcome not in ("pass", "fail") else []),
         flush=True,
     )
-    if outcome == ("fail" if injected else "pass"):
+    if outcome not in ("false finding", "pending"):
         shutil.rmtree(directory)
     return bug, outcome
 
@@ -71,7 +71,7 @@ def main() -> None:
         )
     for (bug, outcome), count in sorted(counts.items()):
         print(f"{bug}: {outcome} in {count} of {len(seeds)} runs")
-    print(f"runs with an unexpected outcome are in {directory}")
+    print(f"pending runs and those with a false finding are in {directory}")
 
 
 if __name__ == "__main__":

@@ -129,7 +129,10 @@ def _list_sector_runs(
                 run.file = "a scripted file"
         run.first_sector = (first - block_start) // SECTOR_SIZE
         run.sector_count = (last - 1) // SECTOR_SIZE - first // SECTOR_SIZE + 1
-        runs.append(run)
+        if runs and runs[-1].state == run.state == "corrupt":
+            runs[-1].sector_count = run.first_sector + run.sector_count - runs[-1].first_sector
+        else:
+            runs.append(run)
     return runs
 
 

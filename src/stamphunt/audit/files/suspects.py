@@ -134,10 +134,11 @@ class SuspectResolver:
         self, entry: ScriptEntry, server: int, copies: dict[int, IllegalAnswer | None]
     ) -> ReplicaEvidence:
         name = self._inspector.registry.get_name(server)
-        if (illegal := copies.get(server)) is None:
-            return ReplicaEvidence(
-                server=name, state="correct" if server in copies else "unreachable"
-            )
+        if server not in copies:
+            error = "the read failed, or the copy is an extent of an unfinished file"
+            return ReplicaEvidence(server=name, state="unreachable", error=error)
+        if (illegal := copies[server]) is None:
+            return ReplicaEvidence(server=name, state="correct")
         if illegal.violation.kind is ViolationKind.ABSENT:
             return ReplicaEvidence(server=name, state="missing")
         stamps = build_file_finding(self._spec.layout, entry, illegal, "audit").found_stamps

@@ -13,6 +13,7 @@ from bisect import bisect_right
 from collections.abc import Callable
 from dataclasses import dataclass
 from random import Random
+from typing import Any
 
 from msgspec import structs
 
@@ -35,6 +36,7 @@ from stamphunt.targets.file_protocol import FileSession
 from stamphunt.transport.method import RpcError
 from stamphunt.transport.task_set import TaskSet
 from stamphunt.workload.files.control import ScriptControlLink
+from stamphunt.workload.files.observer import FileObserver
 from stamphunt.workload.files.recorder import EntryRecorder
 from stamphunt.workload.files.steps import StepIssuer
 
@@ -51,6 +53,8 @@ _RACE_PROBABILITY = 0.4  # that a query starts together with a step that changes
 _OWN_ROUTE_PROBABILITY = 0.25  # that a query shares the writer's mount, and so its caches
 _PAUSE_PROBABILITY = 0.6  # after a sync, so that scripts span faults and cache windows
 _MAX_PAUSE_SECONDS = 4.0
+_PAUSE_TICK_SECONDS = 0.1  # scripts that resume together share their wake-ups
+_TIMEOUT_ERROR = TimeoutError(errno.ETIMEDOUT, "no reply within workload.operation_timeout")
 _TAIL_LENGTH = 64 << 10
 _LATE_ANSWER_SECONDS = 5.0  # beyond `operation_timeout`
 
@@ -64,7 +68,8 @@ class ScriptEnvironment:
     recorder: EntryRecorder
     random: Random
     route_count: int  # clients 0 to route_count - 1 cover all hosts and mounts
-    cleanups: TaskSet
+    observer: FileObserver
+    step_tasks: TaskSet
 
 
 class ScriptExecution:
@@ -82,29 +87,44 @@ class ScriptExecution:
         self._file_names = self._content.script.list_names()
         self._recent_names = self._file_names[:1]  # of the last step that concerned a file
         self._issued_count = 0
-        self._has_failed = False
+        self._failure: asyncio.Future[OSError] = asyncio.get_running_loop().create_future()
         self._completion_times: list[float] = []
         self._open_windows: dict[StepKind, SyncWindow] = {}  # by the kind of the awaited sync
         self._queries = TaskSet()
 
     async def run_script(self) -> ScriptEntry:
         """Return the last entry, which is recorded after every observation."""
-        steps = self._content.script.steps
+        steps = self._environment.step_tasks.start_task(self._run_steps())
+        futures: list[asyncio.Future[Any]] = [steps, self._failure]
+        await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
         outcome, error_text = ScriptOutcome.FINISHED, ""
-        try:
-            for number, step in enumerate(steps, 1):
-                await self._run_step(number)
-                if step.kind in _SYNC_KINDS.values() and not self._open_windows:
-                    await self._observe_synced_state()
-        except OSError as error:
+        if self._failure.done():
+            error = self._failure.result()
             outcome = _ERROR_OUTCOMES.get(error.errno, ScriptOutcome.FAILED)
-            error_text = error.strerror or "no reply within workload.operation_timeout"
+            error_text = error.strerror or repr(error)
             self._start_query()
+        else:
+            steps.result()
         seconds = self._link.get_latest_seconds()
         await asyncio.gather(*self._queries)
         entry = structs.replace(self._entry, outcome=outcome, error=error_text, seconds=seconds)
         self._environment.recorder.add_entry(entry)
         return entry
+
+    async def _run_steps(self) -> None:
+        """A call that times out goes on, and its file is closed only after it has returned."""
+        try:
+            for number, step in enumerate(self._content.script.steps, 1):
+                await self._run_step(number)
+                if step.kind in _SYNC_KINDS.values() and not self._open_windows:
+                    await self._observe_synced_state()
+        except OSError as error:
+            self._end_script(error)
+            await self._issuer.release_handle()
+
+    def _end_script(self, error: OSError) -> None:
+        if not self._failure.done():
+            self._failure.set_result(error)
 
     async def _run_step(self, number: int) -> None:
         step = self._content.script.get_step(number)
@@ -132,26 +152,23 @@ class ScriptExecution:
             self._environment.recorder.add_entry(self._entry)
 
     async def _call_store(self, number: int) -> bytes:
-        """A call that times out goes on, and its file is closed only after it has returned."""
-        call = asyncio.create_task(self._issuer.issue_step(number))
-
-        async def release_handle() -> None:
-            await asyncio.gather(call, return_exceptions=True)
-            await self._issuer.release_handle()
-
+        timeout = self._spec.scenario.workload.operation_timeout
+        timer = self._failure.get_loop().call_later(timeout, self._end_script, _TIMEOUT_ERROR)
         try:
-            async with asyncio.timeout(self._spec.scenario.workload.operation_timeout):
-                return await asyncio.shield(call)
-        except OSError:
-            self._has_failed = True
-            self._environment.cleanups.start_task(release_handle())
-            raise
+            data = await self._issuer.issue_step(number)
+        finally:
+            timer.cancel()
+        if self._failure.done():
+            raise TimeoutError
+        return data
 
     async def _observe_synced_state(self) -> None:
         """Query before the next step can overwrite the evidence."""
         if self._random.random() < _PAUSE_PROBABILITY:
+            seconds = _MAX_PAUSE_SECONDS * self._random.random() ** 2
+            seconds += -(time.monotonic() + seconds) % _PAUSE_TICK_SECONDS
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_MAX_PAUSE_SECONDS * self._random.random() ** 2):
+                async with asyncio.timeout(seconds):
                     await self._link.drain_requested.wait()
         timeout = self._spec.scenario.workload.operation_timeout
         await asyncio.wait([self._start_query()], timeout=timeout)
@@ -179,11 +196,16 @@ class ScriptExecution:
         request = ClientQueries(self._entry.script_id, client_index, [query], timeout)
         record_answer = self._begin_observation(query, client_index)
         try:
-            (answer,) = await environment.context.network.call(name, QUERY_FILES, request, timeout)
+            if name == environment.context.name:
+                answers = await environment.observer.answer_queries(request)
+            else:
+                answers = await environment.context.network.call(
+                    name, QUERY_FILES, request, timeout
+                )
         except RpcError:
             environment.recorder.add_entry(structs.replace(self._entry, failed_observation_count=1))
         else:
-            record_answer(answer)
+            record_answer(answers[0])
 
     def _begin_observation(
         self, query: FileQuery, client_index: int
@@ -203,7 +225,7 @@ class ScriptExecution:
                 cached_count=cached_count,
                 completed_count=completed_count,
                 issued_count=self._issued_count,
-                has_failed_step=self._has_failed,
+                has_failed_step=self._failure.done(),
                 span=TimeSpan(begin, self._link.get_latest_seconds()),
             )
             recorder = self._environment.recorder

@@ -20,7 +20,7 @@ class FileObserver:
         self._target = target
         self._sessions: dict[int, FileSession] = {}  # by client index
         self._session_lock = asyncio.Lock()
-        context.network.register(QUERY_FILES, lambda request, _: self._answer_queries(request))
+        context.network.register(QUERY_FILES, lambda request, _: self.answer_queries(request))
         context.network.register(LOCATE_FILES, lambda paths, _: self._locate_files(paths))
 
     async def get_session(self, client_index: int) -> FileSession:
@@ -31,7 +31,7 @@ class FileObserver:
                 self._sessions[client_index] = session
         return self._sessions[client_index]
 
-    async def _answer_queries(self, request: ClientQueries) -> list[FileAnswer]:
+    async def answer_queries(self, request: ClientQueries) -> list[FileAnswer]:
         try:
             async with asyncio.timeout(request.timeout):
                 session = await self.get_session(request.client_index)

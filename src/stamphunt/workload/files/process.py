@@ -62,7 +62,7 @@ class ScriptStarter:
         route_count = max(target.get_distinct_client_count(scenario), scenario.workload.host_count)
         random = Random(scenario.seed << 32 | writer)
         self._environment = ScriptEnvironment(
-            context, self._link, self._recorder, random, route_count, TaskSet()
+            context, self._link, self._recorder, random, route_count, observer, TaskSet()
         )
         self._clients = range(context.index, route_count, scenario.workload.host_count)
         self._operations = set(
@@ -104,7 +104,7 @@ class ScriptStarter:
     async def _make_directory(self, intent: ScriptEntry) -> TimeSpan | OSError:
         """Return when the directory was not yet durable, or the error."""
         layout = self._spec.layout
-        await self._recorder.commit_entries()
+        await self._recorder.wait_until_committed()
         await self._link.wait_for_lease()
         begin = self._link.get_earliest_seconds()
         try:
@@ -119,7 +119,7 @@ class ScriptStarter:
     async def _run_script(
         self, intent: ScriptEntry, directory: asyncio.Task[TimeSpan | OSError]
     ) -> None:
-        await self._recorder.commit_entries()
+        await self._recorder.wait_until_committed()
         try:
             if isinstance(span := await directory, OSError):
                 raise span

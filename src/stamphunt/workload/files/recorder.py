@@ -22,6 +22,7 @@ class EntryRecorder:
         self._sequence = 0
         self._entries: dict[int, ScriptEntry] = {}  # by the script's number
         self._last_append: asyncio.Future[int] | None = None
+        self._batch_sent = asyncio.Event()
 
     def add_entry(self, entry: ScriptEntry) -> None:
         """`entry` supersedes the script's unsent one, and takes over its observations."""
@@ -42,10 +43,13 @@ class EntryRecorder:
             self._sequence += 1
             batch = EntryBatch(self._host_index, self._writer, self._sequence, entries)
             self._last_append = self._journal.append(self._shard, encode_frame(batch))
+            self._batch_sent.set()
+            self._batch_sent = asyncio.Event()
 
-    async def commit_entries(self) -> None:
+    async def wait_until_committed(self) -> None:
         """Return once every entry so far is durable."""
-        self.send_entries()
+        if self._entries:
+            await self._batch_sent.wait()
         if self._last_append:
             await asyncio.shield(self._last_append)
 

@@ -1,0 +1,145 @@
+"""Whole runs with scripted files, on the reference store and on a plain directory."""
+
+import json
+import shutil
+import signal
+
+import pytest
+
+from benchmarks.scripted_files import get_script_key
+from benchmarks.support.scenarios import format_scenario, read_json_lines
+from tests.support.runs import Run, is_alive, run_command, wait_until
+from tests.support.verdicts import create_fault
+
+FILES = {"block_writes_per_second": 200, "files": {"steps_per_second": 600}}
+SERVER_FAULTS = [
+    create_fault("server", "kill", [0], "2s", "2s"),
+    create_fault("server", "power_loss", [1], "5s", "2s"),
+    create_fault("server", "kill", [2], "8s", "3s"),
+]
+REFERENCE = {
+    "duration": "10s",
+    "target": {"server_count": 3},
+    "workload": FILES,
+    "faults": SERVER_FAULTS,
+}
+
+
+def check_run(directory):
+    return json.loads(run_command("check", directory, "--json").stdout)
+
+
+def start_posix_run(directory, store, files, *arguments):
+    directory.mkdir()
+    settings = {
+        "duration": "3s",
+        "target": {"adapter": "posix", "mounts": [str(store)], "replica_directories": [str(store)]},
+        "contract": {"heal_window": "1s", "metadata_cache_window": "0s", "atomic_append": True},
+        "workload": {
+            "client_count": 2,
+            "file_count": 2,
+            "file_size": "64KiB",
+            "block_writes_per_second": 50,
+            "operation_timeout": "30s",
+            **({} if files is None else {"files": files}),
+        },
+    }
+    (path := directory / "scenario.toml").write_text(format_scenario(settings))
+    return Run(directory).start(path, *arguments)
+
+
+@pytest.mark.parametrize(
+    ("bug", "expected_kinds"),
+    [
+        ("size_before_data", {"stale_read"}),
+        ("lost_truncation", {"wrong_size"}),
+        ("resurrected_file", {"unexpected_file"}),
+        ("lost_rename", {"missing_file", "missing_replica"}),
+        ("stale_merge", {"stale_read", "lost_write"}),
+    ],
+)
+def test_bug_is_found_only_in_the_files_that_it_hit(tmp_path, bug, expected_kinds):
+    with Run(tmp_path).start_scenario(REFERENCE, "--bug", bug) as run:
+        verdict = run.wait_for_verdict("fail")
+    findings = run.read_findings()
+    injected = {get_script_key(item["file"]) for item in run.read_injections()}
+    assert {get_script_key(item["file"]) for item in findings} <= injected
+    finding = next(item for item in findings if item["kind"] in expected_kinds)
+    assert len(finding["replicas"]) == 3
+    if "stale_read" in expected_kinds:
+        assert finding["expected_stamps"] and finding["script"]["length"]
+        assert finding["found_bytes"] not in ("", finding["script"]["expected_bytes"])
+    explanation = run_command("explain", run.directory, finding["file"], finding["block"]).stdout
+    assert "May hold" in explanation
+    assert all(step["action"] in explanation for step in finding["script"]["steps"][:-1])
+    assert 'class="script-steps"' in (run.directory / "report.html").read_text()
+    assert check_run(run.directory)["finding_count"] == verdict["finding_count"]
+
+
+def test_correct_store_passes_while_the_checker_is_killed_too(tmp_path):
+    faults = [
+        *SERVER_FAULTS[:2],
+        create_fault("server", "fill_disk", [0, 1, 2], "8s", "1s"),
+        create_fault("client", "kill", [0], "2.5s", "0.5s"),
+        create_fault("checker", "kill", [0], "3s", "2s"),
+        create_fault("coordinator", "kill", [0], "5.5s", "1s"),
+    ]
+    with Run(tmp_path).start_scenario(REFERENCE | {"duration": "16s", "faults": faults}) as run:
+        run.wait_for_load_seconds(11)
+        explanation = run_command("explain", run.directory, "s1-0/0.a", 0)
+        processes = run.list_processes()
+        run.process.send_signal(signal.SIGKILL)
+        wait_until(lambda: not any(map(is_alive, processes)))
+        run.process.wait()
+        verdict = run.start("--resume").wait_for_verdict("pass")
+    assert "create 0.a" in explanation.stdout, explanation.stderr
+    counts = verdict["counts"]
+    assert counts["file_steps_acknowledged"] > 1000 and counts["file_steps_failed"]
+    assert len(verdict["coverage"]["file_operations"]) == 8
+    assert check_run(run.directory)["verdict"] == "pass"
+    next(run.directory.glob("history/scripts-*/*.chunk")).unlink()
+    assert check_run(run.directory)["verdict"] == "inconclusive"
+
+
+def test_continued_runs_and_verify_audit_the_files_of_earlier_runs(tmp_path):
+    (store := tmp_path / "store").mkdir()
+    files = {"steps_per_second": 500, "operations": ["append", "unlink"]}
+    arguments, verdicts = [], []
+    for name, settings in (("first", None), ("second", files), ("third", None)):
+        with start_posix_run(tmp_path / name, store, settings, *arguments) as run:
+            verdicts.append(run.wait_for_verdict("pass"))
+        arguments = ["--continue-from", run.directory]
+    assert "scripted files tested these operations: append, unlink" in verdicts[1]["reasons"]
+    audited_counts = [item["counts"]["file_scripts_audited"] for item in verdicts]
+    assert audited_counts[0] == 0 < audited_counts[1] == audited_counts[2]
+    assert verdicts[2]["counts"]["file_steps_acknowledged"] == 0
+
+    paths = [path for path in sorted(store.glob("*/s*/*.a")) if path.stat().st_size > 1024]
+    longer, corrupt, misdirected, missing = paths[:4]
+    (directory,) = store.iterdir()
+    names = (directory / f"s{writer}-{n // 8}/{n}.a" for n in range(16) for writer in (1, 2))
+    returned = next(path for path in names if not path.exists())
+    longer.write_bytes(longer.read_bytes() + b"\0")
+    corrupt.write_bytes(b"?" + corrupt.read_bytes()[1:])
+    misdirected.write_bytes((directory / "f0").read_bytes()[:512] + misdirected.read_bytes()[512:])
+    shutil.move(missing, returned)
+    assert run_command("verify", run.directory).returncode == 1
+    findings = read_json_lines(run.directory / "verify/findings.jsonl")
+    assert {store / item["file"]: item["kind"] for item in findings} == {
+        longer: "wrong_size",
+        corrupt: "corrupt_block",
+        misdirected: "misdirected_block",
+        missing: "missing_file",
+        returned: "unexpected_file",
+    }
+    assert run_command("clean", run.directory).returncode == 0
+    assert list(store.iterdir()) == []
+
+
+@pytest.mark.parametrize(
+    "files", [{"operations": ["mmap"]}, {"operations": []}, {"steps_per_second": 0}]
+)
+def test_invalid_settings_are_refused(tmp_path, files):
+    with start_posix_run(tmp_path / "run", tmp_path, files) as run:
+        assert run.process.wait() == 2
+    assert f"workload.files.{next(iter(files))}" in run.log_path.read_text()
