@@ -136,6 +136,17 @@ def test_continued_runs_and_verify_audit_the_files_of_earlier_runs(tmp_path):
     assert list(store.iterdir()) == []
 
 
+def test_adapter_without_file_operations_passes_unless_they_are_listed(tmp_path):
+    path = tmp_path / "scenario.toml"
+    for files, exit_code in (({}, 0), ({"operations": ["append"]}, 2)):
+        workload = {"client_count": 2, "file_count": 2, "file_size": "1MiB", "files": files}
+        settings = {"duration": "2s", "target": {"adapter": "memory"}, "workload": FILES | workload}
+        path.write_text(format_scenario(settings))
+        result = run_command("run", path, "--output-directory", tmp_path / str(exit_code))
+        assert result.returncode == exit_code, result.stdout + result.stderr
+        assert "supports no file operation" in result.stdout + result.stderr
+
+
 @pytest.mark.parametrize(
     "files", [{"operations": ["mmap"]}, {"operations": []}, {"steps_per_second": 0}]
 )

@@ -33,8 +33,9 @@ class ScriptedFiles:
         self._journal = journal
         self._faults = faults
         workload = context.spec.scenario.workload
-        self._rate = workload.files.steps_per_second / workload.host_count if workload.files else 0
-        self._undrained_hosts = set(range(workload.host_count if workload.files else 0))
+        settings = workload.files if context.spec.layout.script_shard_count else None
+        self._rate = settings.steps_per_second / workload.host_count if settings else 0
+        self._undrained_hosts = set(range(workload.host_count if settings else 0))
         self._is_loading = self._is_draining = False
         resolver = SuspectResolver(context, collector, faults)
         get_fault_spans = SharedCall(self._compute_fault_spans)

@@ -50,15 +50,13 @@ def _count_script_shards(scenario: Scenario) -> int:
     if (settings := scenario.workload.files) is None:
         return 0
     supported = load_adapter(name := scenario.target.adapter).get_file_operations(scenario)
-    if not supported:
-        raise ConfigurationError(f"[workload.files]: adapter {name!r} has no file operations")
     if not set(settings.operations or ()) <= set(supported):
         raise InvalidValueError(
             "workload.files.operations",
             settings.operations,
-            f"adapter {name!r} supports only {', '.join(supported)}",
+            f"adapter {name!r} supports {', '.join(supported) or 'no file operation'}",
         )
-    return min(scenario.checker.node_count, scenario.workload.host_count)
+    return min(scenario.checker.node_count, scenario.workload.host_count) if supported else 0
 
 
 def resolve_contract(scenario: Scenario) -> Contract:

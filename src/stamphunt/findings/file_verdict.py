@@ -39,6 +39,8 @@ def list_file_shortfalls(scenario: Scenario, evidence: RunEvidence) -> Iterator[
 
 
 def describe_tested_operations(spec: RunSpec, evidence: RunEvidence) -> Iterator[str]:
+    if spec.scenario.workload.files and not spec.layout.script_shard_count:
+        yield "scripted files were not tested, because the adapter supports no file operation"
     if (files := evidence.files) is None:
         return
     if operations := files.list_tested_operations():

@@ -241,7 +241,7 @@ class Target(ABC):
 
     @classmethod
     def get_file_operations(cls, scenario: Scenario) -> Sequence[FileOperation]:
-        """Name the operations that scripted files may use. [workload.files] needs at least one."""
+        """Name the operations that scripted files may use. Without any, a run has no such files."""
         return ()
 
     async def open_file_session(self, client_index: int, session_id: int) -> FileSession:
