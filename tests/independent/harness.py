@@ -21,6 +21,9 @@ ENTRY_POINTS = """[stamphunt.adapters]
 recorded_reference = tests.independent.recording_adapters:RecordedReferenceTarget
 recorded_directories = tests.independent.recording_adapters:RecordedDirectoryTarget
 recorded_sparse = tests.independent.sparse_adapter:RecordedSparseTarget
+racy = tests.independent.racy_store:RacyTarget
+remote_table = tests.independent.stores.adapters:RemoteTableTarget
+remote_extents = tests.independent.stores.adapters:RemoteExtentTarget
 """
 
 BASE_SETTINGS = {
@@ -103,10 +106,12 @@ class RecordedRun(Run):
                 # Without any fault, it fails or delays 3.5% of the writes.
                 "verdict": {"max_error_fraction": 0.2},
             }
+        settings = merge_settings(merge_settings(BASE_SETTINGS, defaults), settings)
+        return self.start_settings(settings, *arguments)
+
+    def start_settings(self, settings, *arguments):
         path = self.directory.with_suffix(".toml")
-        path.write_text(
-            format_scenario(merge_settings(merge_settings(BASE_SETTINGS, defaults), settings))
-        )
+        path.write_text(format_scenario(settings))
         return self.start(path, *arguments)
 
     def select_processes(self, *prefixes):

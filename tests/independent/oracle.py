@@ -157,6 +157,13 @@ def find_false_outcomes(record, history):
     return violations
 
 
+def get_last_callbacks(record):
+    last_callbacks = defaultdict(int)
+    for item in record.operations:
+        last_callbacks[item.writer] = max(last_callbacks[item.writer], item.callback)
+    return last_callbacks
+
+
 def find_missing_outcomes(record, history):
     """Every reply is in the history, also one that came after its timeout.
 
@@ -171,10 +178,9 @@ def find_missing_outcomes(record, history):
         for item in operations
         if "defect" in events.get(item.key, {}).get("ok", {})
     }
-    last_callbacks, last_journaled_callbacks = defaultdict(int), defaultdict(int)
+    last_callbacks, last_journaled_callbacks = get_last_callbacks(record), defaultdict(int)
     missing = []
     for item in operations:
-        last_callbacks[item.writer] = max(last_callbacks[item.writer], item.callback)
         types = events.get(item.key, {})
         expected_type = {"OK": "ok", "REFUSED": "fail"}.get(item.status, "invoke")
         if expected_type not in types:
