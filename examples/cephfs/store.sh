@@ -25,6 +25,7 @@ auth_service_required = none
 auth_client_required = none
 ms_mon_client_mode = crc
 mon_data = $WORK/mon
+mon_data_avail_crit = 0
 mgr_data = $WORK/mgr
 mds_data = $WORK/mds
 osd_data = $WORK/disk\$id
