@@ -154,6 +154,16 @@ async def test_server_that_joins_gets_a_heal_window_and_is_compared(tmp_path, is
     assert cluster.list_findings() == ([] if is_rebuilt else [("replica_mismatch", 7, [9])])
 
 
+async def test_new_copy_of_reported_damage_does_not_delay_the_verdict(tmp_path):
+    async with start_cluster(tmp_path, heal_window=WINDOW, **CHUNKS) as cluster:
+        for server in cluster.store.get_servers(7):
+            cluster.store.write_bytes(server, 7, bytes(4096))
+        cluster.store.move_copy(7, 2, 9)
+        await asyncio.wait_for(cluster.auditor.run_final(is_settled=True), 60)
+    assert_complete(cluster.auditor.get_progress())
+    assert ("lost_write", 7) in [(kind, address) for kind, address, _ in cluster.list_findings()]
+
+
 async def test_server_that_has_left_is_not_needed(tmp_path):
     async with start_cluster(tmp_path, **CHUNKS) as cluster:
         store = cluster.store

@@ -176,7 +176,10 @@ class Comparator:
                 mismatch = servers, wrong.select_blocks(mask), proven[:, mask]
                 await self._reporter.report_replicas(*mismatch)
                 self._late_heals.watch_mismatch(*mismatch, generation_seconds)
-        is_settled = (is_proven | ~(is_wrong | found.select_illegal())).all(axis=0)
+        # A new copy of reported bytes adds nothing. Its heal window would restart with each move.
+        is_equal = found.contents[:, np.newaxis] == found.contents
+        has_reported_bytes = (is_equal & is_proven).any(axis=1)
+        is_settled = (has_reported_bytes | ~(is_wrong | found.select_illegal())).all(axis=0)
         return is_reported & is_settled, is_void
 
     async def _select_possibly_moved(
