@@ -10,9 +10,6 @@ import argparse
 import itertools
 import json
 import math
-import shutil
-import subprocess
-import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -21,37 +18,21 @@ from statistics import geometric_mean, median
 
 import msgspec
 
+from benchmarks.support.campaign_runs import run_until_finding
 from benchmarks.support.campaign_variants import GENERATOR_VARIANTS, create_variant_scenario
 from benchmarks.support.mutants import create_mutant_environment, load_mutants
 from benchmarks.support.scenarios import format_scenario, read_json_lines
 from stamphunt.model.fault_coverage import FaultCoverage
 from stamphunt.model.run import FORMAT_VERSION
 
-_POLL_SECONDS = 0.25
 
-
-def run_until_finding(environment, directory, settings, coverage):
-    """Return the run's last status or its verdict, and the monotonic time at which it was read."""
+def run_seed(environment, directory, settings, coverage):
     scenario_path, coverage_path = directory / "scenario.toml", directory / "coverage.json"
     scenario_path.write_text(format_scenario(settings))
     content = {"format_version": FORMAT_VERSION, "fault_coverage": coverage}
     coverage_path.write_bytes(msgspec.json.encode(content))
-    shutil.rmtree(output := directory / "run", ignore_errors=True)
-    command = [sys.executable, "-m", "stamphunt", "run", scenario_path]
-    command += ["--earlier-coverage", coverage_path, "--output-directory", output]
-    with (
-        (directory / "run.log").open("wb") as log,
-        subprocess.Popen(command, env=environment, stdout=log, stderr=log) as process,
-    ):
-        while process.poll() is None:
-            time.sleep(_POLL_SECONDS)
-            path = output / "status.json"
-            if path.exists() and (status := json.loads(path.read_text()))["finding_count"]:
-                process.kill()
-                return status, time.monotonic()
-    if not (path := output / "verdict.json").exists():
-        raise RuntimeError((directory / "run.log").read_text()[-1000:])
-    return json.loads(path.read_text()), time.monotonic()
+    arguments = scenario_path, "--earlier-coverage", coverage_path
+    return run_until_finding(environment, directory / "run", *arguments)
 
 
 def measure_trial(options, variant, name, mutant):
@@ -61,7 +42,8 @@ def measure_trial(options, variant, name, mutant):
         coverage, fault_counts, start_time = FaultCoverage(), [], time.monotonic()
         for seed in itertools.count(options.first_seed):
             settings = create_variant_scenario(variant, seed, options.server_count)
-            result, end_time = run_until_finding(environment, directory, settings, coverage)
+            result = run_seed(environment, directory, settings, coverage)
+            end_time = time.monotonic()
             if result["finding_count"] or end_time - start_time > options.budget:
                 break
             coverage += msgspec.convert(result["fault_coverage"], FaultCoverage)

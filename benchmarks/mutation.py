@@ -8,7 +8,6 @@ It prints one JSON line per mutant. Only the verdict `fail` counts as caught.
 
 import argparse
 import json
-import shutil
 import subprocess
 import sys
 import tempfile
@@ -17,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from benchmarks.support.campaign_runs import run_until_finding
 from benchmarks.support.mutants import create_mutant_environment, load_mutants
 
 
@@ -37,12 +37,8 @@ def run_command(environment, directory, *arguments):
 
 
 def count_reproductions(environment, run_directory, replay_count):
-    count, directory = 0, run_directory / "replay"
-    for _ in range(replay_count):
-        result = run_command(environment, directory, "run", run_directory / "replay.toml")
-        count += result["verdict"] == "fail"
-        shutil.rmtree(directory, ignore_errors=True)
-    return count
+    arguments = environment, run_directory / "repeated", run_directory / "replay.toml"
+    return sum(run_until_finding(*arguments)["finding_count"] > 0 for _ in range(replay_count))
 
 
 def measure_mutant(options, name, mutant):

@@ -8,10 +8,10 @@ from stamphunt.cli.scenarios import find_scenario
 from stamphunt.model.fault_settings import DAMAGES, FAULT_ACTIONS, Direction
 from stamphunt.model.randomize import ChoiceGroup, draw_choices, merge_tables
 from stamphunt.model.toml_file import read_toml
-from stamphunt.model.units import parse_duration
+from stamphunt.model.units import parse_duration, parse_size
 
 # What the generator starts in `randomized`. Results count each run's faults, to confirm it.
-FAULTS_PER_SERVER_SECOND = 0.14
+FAULTS_PER_SERVER_SECOND = 0.115
 
 _COMMANDS = ["rebalance", "replace_server"]
 
@@ -32,7 +32,7 @@ GENERATOR_VARIANTS = {
 
 
 def create_variant_scenario(name, seed, server_count=None):
-    """Return a scenario's keys. With `server_count`, the load and the data per server stay."""
+    """Return a scenario's keys."""
     variant, table = GENERATOR_VARIANTS[name], read_toml(find_scenario("randomized"))
     groups = [ChoiceGroup(**group) for group in table.pop("randomize")]
     table = draw_choices(table | {"seed": seed}, groups if variant.has_swarm else [], seed)
@@ -46,12 +46,16 @@ def create_variant_scenario(name, seed, server_count=None):
 
 
 def _scale_servers(table, server_count):
-    factor, workload = server_count / table["target"]["server_count"], table["workload"]
+    """The load and the data grow only with the square root, so that one machine can run them."""
+    factor, workload = math.sqrt(server_count / table["target"]["server_count"]), table["workload"]
     scaled = {
         key: math.ceil(workload[key] * factor)
         for key in ("file_count", "block_writes_per_second", "client_count", "host_count")
     }
-    return merge_tables(table, {"target": {"server_count": server_count}, "workload": scaled})
+    chunk_size = parse_size(table["target"].get("chunk_size", "1MiB"))
+    chunk_size >>= max(0, math.ceil(math.log2(factor)))  # so that every replica set has data
+    target = {"server_count": server_count, "chunk_size": chunk_size}
+    return merge_tables(table, {"target": target, "workload": scaled})
 
 
 def _draw_independent_faults(table, generator):
@@ -67,6 +71,8 @@ def _draw_independent_faults(table, generator):
     def draw_fault():
         action, start = generator.choice(actions or ["kill"]), generator.uniform(0, duration - 0.5)
         outage = generator.choice([draw_log_uniform, generator.uniform])(0.01, max_outage)
+        if action in ("pause", "partition", "fill_disk", "slow_disk") and generator.random() < 0.85:
+            outage = generator.uniform(0.5, 1) * max_outage
         return {"action": action, "at": start, "duration": min(outage, duration - start)} | {
             "partition": {"direction": generator.choice(get_args(Direction))},
             "slow_disk": {"delay": draw_log_uniform(0.012, 0.6)},

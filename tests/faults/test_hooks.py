@@ -10,7 +10,7 @@ from stamphunt.faults.protocol import FaultError
 from stamphunt.faults.validation import check_faults, find_capabilities
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.fault_settings import FaultGeneratorSettings
-from tests.support.faults import create_fault_spec, start_fault_rig
+from tests.support.faults import create_fault_spec, start_fault_harness
 from tests.support.nodes import wait_until
 
 FOREVER = {"at": 0, "nodes": [1], "duration": "forever"}
@@ -42,7 +42,7 @@ def read_calls(directory):
 )
 async def test_action_runs_its_hooks(tmp_path, action, expected):
     spec = create_fault_spec(BRIEF | {"action": action})
-    async with start_fault_rig(spec, tmp_path, write_config(tmp_path), False, 1) as harness:
+    async with start_fault_harness(spec, tmp_path, write_config(tmp_path), False, 1) as harness:
         event = await harness.wait_for_end(0)
         assert (event.confirmed, event.error) == (True, "")
         assert read_calls(tmp_path) == expected
@@ -60,7 +60,7 @@ async def test_action_runs_its_hooks(tmp_path, action, expected):
 )
 async def test_overlapping_faults_share_one_server_state(tmp_path, lasting, brief, expected):
     spec = create_fault_spec(FOREVER | {"action": lasting}, BRIEF | {"action": brief})
-    async with start_fault_rig(spec, tmp_path, write_config(tmp_path), False) as harness:
+    async with start_fault_harness(spec, tmp_path, write_config(tmp_path), False) as harness:
         await harness.wait_for_event(0)
         harness.elapsed_seconds = 1
         await harness.wait_for_end(1)
@@ -69,7 +69,7 @@ async def test_overlapping_faults_share_one_server_state(tmp_path, lasting, brie
 
 async def test_failed_hook_leaves_the_event_unconfirmed_with_its_output(tmp_path):
     config = write_config(tmp_path, "[servers.server-1]\nkill = 'echo no such brick >&2; exit 3'")
-    async with start_fault_rig(create_fault_spec(FOREVER), tmp_path, config, False) as harness:
+    async with start_fault_harness(create_fault_spec(FOREVER), tmp_path, config, False) as harness:
         event = await harness.wait_for_end(0)
     assert not event.confirmed
     assert "hook kill" in event.error and "code 3: no such brick" in event.error
@@ -79,7 +79,7 @@ async def test_failed_hook_leaves_the_event_unconfirmed_with_its_output(tmp_path
 async def test_event_stays_open_while_its_server_is_not_back(tmp_path, monkeypatch):
     monkeypatch.setattr("stamphunt.faults.executor._UNDO_RETRY_DELAYS_SECONDS", (0.01,))
     config = write_config(tmp_path, "[servers.1]\nrestart = ['test', '-e', 'repaired']")
-    async with start_fault_rig(create_fault_spec(BRIEF), tmp_path, config, False, 1) as harness:
+    async with start_fault_harness(create_fault_spec(BRIEF), tmp_path, config, False, 1) as harness:
         await harness.wait_for_event(0)
         await harness.injector.wait_until_idle()
         [event] = harness.timeline.get_events()
@@ -90,7 +90,7 @@ async def test_event_stays_open_while_its_server_is_not_back(tmp_path, monkeypat
 
 async def test_restarted_agent_runs_the_undoing_hooks(tmp_path):
     spec = create_fault_spec(FOREVER | {"action": "pause"})
-    async with start_fault_rig(spec, tmp_path, write_config(tmp_path), False) as harness:
+    async with start_fault_harness(spec, tmp_path, write_config(tmp_path), False) as harness:
         await harness.wait_for_event(0)
         await harness.crash_agent()
         await harness.start_agent()
@@ -100,7 +100,7 @@ async def test_restarted_agent_runs_the_undoing_hooks(tmp_path):
 
 async def test_exit_names_a_server_that_is_still_faulted(tmp_path, capsys):
     config = write_config(tmp_path, "[servers.1]\nrestart = 'false'")
-    async with start_fault_rig(create_fault_spec(FOREVER), tmp_path, config, False) as harness:
+    async with start_fault_harness(create_fault_spec(FOREVER), tmp_path, config, False) as harness:
         await harness.wait_for_event(0)
     assert "server 1 is still faulted: hook restart" in capsys.readouterr().err
 
@@ -110,7 +110,7 @@ async def test_partition_of_a_cluster_machine_records_all_of_its_servers(tmp_pat
     hook = "'echo $STAMPHUNT_ROLE $STAMPHUNT_DIRECTION >> calls-$STAMPHUNT_INDEX'"
     config = write_config(tmp_path, f"[network]\npartition = {hook}\nreconnect = {hook}")
     spec = create_fault_spec(BRIEF | {"action": "partition", "direction": "inbound"})
-    async with start_fault_rig(spec, tmp_path, config, True, 1) as harness:
+    async with start_fault_harness(spec, tmp_path, config, True, 1) as harness:
         await harness.wait_for_event(0)
         await harness.injector.wait_until_idle()
         events = harness.timeline.get_events()
@@ -190,7 +190,7 @@ async def test_corruption_and_command_hooks_get_their_values(tmp_path):
     corruption = {"action": "corrupt_disk", "damage": "zero", "file": 3, "block": 2, "id": "first"}
     command = {"action": "command", "name": "upgrade", "after_end_of": "first", "at": 0}
     spec = create_fault_spec(BRIEF | corruption, BRIEF | command)
-    async with start_fault_rig(spec, tmp_path, config, False, 1) as harness:
+    async with start_fault_harness(spec, tmp_path, config, False, 1) as harness:
         event = await harness.wait_for_end(1)
     assert (event.confirmed, event.detail) == (True, "upgrade")
     assert read_calls(tmp_path) == f"zero {spec.layout.get_path(3)} 8192 4096 heal upgrade heal"

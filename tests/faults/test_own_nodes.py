@@ -10,7 +10,7 @@ from stamphunt.metadata.store import MetadataUnavailableError
 from stamphunt.model.scenario import FaultSettings
 from stamphunt.runtime.disk import SYNC_DELAY_FILE, Disk
 from stamphunt.transport.method import RemoteError
-from tests.support.faults import NODE_PROCESSES, create_fault_spec, start_fault_rig
+from tests.support.faults import NODE_PROCESSES, create_fault_spec, start_fault_harness
 from tests.support.nodes import wait_until
 
 FOREVER = {"at": 0, "nodes": [0], "duration": "forever"}
@@ -36,7 +36,7 @@ def get_affected_processes(harness):
     ],
 )
 async def test_fault_hits_its_processes_and_is_undone_on_exit(tmp_path, fault, expected):
-    async with start_fault_rig(create_fault_spec(FOREVER | fault), tmp_path) as harness:
+    async with start_fault_harness(create_fault_spec(FOREVER | fault), tmp_path) as harness:
         await harness.wait_for_event(0)
         await wait_until(lambda: get_affected_processes(harness) == expected)
         await harness.injector.wait_until_idle()
@@ -47,7 +47,7 @@ async def test_fault_hits_its_processes_and_is_undone_on_exit(tmp_path, fault, e
 
 async def test_client_fault_hits_one_client_of_the_host(tmp_path):
     spec = create_fault_spec(FOREVER | {"role": "client", "process": "client"})
-    async with start_fault_rig(spec, tmp_path) as harness:
+    async with start_fault_harness(spec, tmp_path) as harness:
         await harness.wait_for_event(0)
         assert list(get_affected_processes(harness)) in (["client-0"], ["client-2"])
 
@@ -68,7 +68,7 @@ async def test_client_fault_hits_one_client_of_the_host(tmp_path):
 async def test_end_of_a_fault_does_not_undo_an_overlapping_one(tmp_path, lasting, brief, expected):
     spec = create_fault_spec(FOREVER | {"action": lasting}, BRIEF | {"action": brief})
     disk = Disk(tmp_path / "nodes" / "server-0")
-    async with start_fault_rig(spec, tmp_path) as harness:
+    async with start_fault_harness(spec, tmp_path) as harness:
         await harness.wait_for_event(0)
         harness.elapsed_seconds = 1
         event = await harness.wait_for_end(1)
@@ -85,7 +85,7 @@ async def test_wipe_empties_only_its_node_and_follows_no_link(tmp_path):
         (tmp_path / "nodes" / name / "files" / "f0").touch()
     (tmp_path / "nodes/server-0/link").symlink_to(tmp_path / "nodes/server-1")
     spec = create_fault_spec(BRIEF | {"action": "wipe_disk", "heal_window": 77})
-    async with start_fault_rig(spec, tmp_path, elapsed_seconds=1) as harness:
+    async with start_fault_harness(spec, tmp_path, elapsed_seconds=1) as harness:
         assert (await harness.wait_for_end(0)).heal_window_seconds == 77
         assert not get_affected_processes(harness)
     assert not list((tmp_path / "nodes/server-0").iterdir())
@@ -93,7 +93,7 @@ async def test_wipe_empties_only_its_node_and_follows_no_link(tmp_path):
 
 
 async def test_fault_does_not_start_before_it_is_recorded(tmp_path):
-    async with start_fault_rig(create_fault_spec(FOREVER | {"at": 1}), tmp_path) as harness:
+    async with start_fault_harness(create_fault_spec(FOREVER | {"at": 1}), tmp_path) as harness:
         store, attempts = harness.coordinator.metadata, []
 
         async def refuse_swap(*arguments):
@@ -110,7 +110,7 @@ async def test_fault_does_not_start_before_it_is_recorded(tmp_path):
 
 async def test_fault_ends_without_the_coordinator_and_is_not_repeated(tmp_path):
     spec = create_fault_spec({"at": 0, "nodes": [1], "duration": 1.0})
-    async with start_fault_rig(spec, tmp_path) as harness:
+    async with start_fault_harness(spec, tmp_path) as harness:
         await harness.wait_for_event(0)
         await harness.stop_coordinator()
         await harness.wait_for_state("server-1", "running")
@@ -123,7 +123,7 @@ async def test_fault_ends_without_the_coordinator_and_is_not_repeated(tmp_path):
 
 
 async def test_run_clock_does_not_count_an_outage_of_the_coordinator(tmp_path):
-    async with start_fault_rig(create_fault_spec(), tmp_path) as harness:
+    async with start_fault_harness(create_fault_spec(), tmp_path) as harness:
         event = await harness.timeline.begin_event(
             action="external", role="metadata", index=0, planned=False
         )
@@ -141,7 +141,7 @@ async def test_run_clock_does_not_count_an_outage_of_the_coordinator(tmp_path):
 async def test_restarted_agent_undoes_what_its_predecessor_left(tmp_path):
     spec = create_fault_spec(FOREVER | {"action": "fill_disk"})
     disk = Disk(tmp_path / "nodes" / "server-0")
-    async with start_fault_rig(spec, tmp_path) as harness:
+    async with start_fault_harness(spec, tmp_path) as harness:
         await harness.wait_for_event(0)
         await harness.crash_agent()
         assert disk.is_over_quota()
@@ -152,7 +152,7 @@ async def test_restarted_agent_undoes_what_its_predecessor_left(tmp_path):
 
 async def test_event_stays_open_if_its_agent_is_gone(tmp_path, monkeypatch):
     monkeypatch.setattr("stamphunt.faults.follower._SILENT_AGENT_TIMEOUT_SECONDS", 0.1)
-    async with start_fault_rig(create_fault_spec(BRIEF), tmp_path) as harness:
+    async with start_fault_harness(create_fault_spec(BRIEF), tmp_path) as harness:
         await harness.crash_agent()
         harness.elapsed_seconds = 1
         await harness.wait_for_event(0, lambda _: True)
@@ -162,7 +162,7 @@ async def test_event_stays_open_if_its_agent_is_gone(tmp_path, monkeypatch):
 
 
 async def test_agent_refuses_an_order_that_the_scenario_lacks(tmp_path):
-    async with start_fault_rig(create_fault_spec(BRIEF), tmp_path) as harness:
+    async with start_fault_harness(create_fault_spec(BRIEF), tmp_path) as harness:
         order = FaultOrder(id="9-0-0", settings=FaultSettings(action="wipe_disk"), index=0)
         with pytest.raises(RemoteError, match="not in the scenario"):
             await harness.coordinator.network.call("agent-0", RUN_FAULT, (order, FaultStatus()), 30)
@@ -182,7 +182,7 @@ async def test_corruption_changes_only_stored_blocks_of_its_range(tmp_path, dama
     fault = {"action": "corrupt_disk", "damage": damage, "file": 0, "block": 2, "block_count": 4}
     spec = create_fault_spec(BRIEF | fault, BRIEF | fault | {"block": 4})
     before = (path := create_replica(spec, tmp_path)).read_bytes()
-    async with start_fault_rig(spec, tmp_path, elapsed_seconds=1) as harness:
+    async with start_fault_harness(spec, tmp_path, elapsed_seconds=1) as harness:
         assert (await harness.wait_for_end(0)).confirmed
         assert (await harness.wait_for_end(1)).skipped
         evidence = harness.injector.get_evidence({"load": 30})
@@ -195,7 +195,7 @@ async def test_roll_back_reverts_the_writes_during_the_fault(tmp_path):
     fault = {"action": "corrupt_disk", "damage": "roll_back", "file": 0, "block": 1}
     spec = create_fault_spec(FOREVER | fault)
     path = create_replica(spec, tmp_path)
-    async with start_fault_rig(spec, tmp_path) as harness:
+    async with start_fault_harness(spec, tmp_path) as harness:
         await harness.wait_for_event(0)
         path.write_bytes(b"b" * 3 * 4096)
     assert path.read_bytes() == b"b" * 4096 + b"a" * 4096 + b"b" * 4096
@@ -203,7 +203,7 @@ async def test_roll_back_reverts_the_writes_during_the_fault(tmp_path):
 
 async def test_evidence_counts_skipped_repetitions_also_after_a_restart(tmp_path):
     spec = create_fault_spec(BRIEF | {"every": 2})
-    async with start_fault_rig(spec, tmp_path, elapsed_seconds=20) as harness:
+    async with start_fault_harness(spec, tmp_path, elapsed_seconds=20) as harness:
         await wait_until(harness.timeline.get_events)
         await wait_until(lambda: harness.timeline.get_events()[0].end_seconds)
         await harness.stop_coordinator()
@@ -214,7 +214,7 @@ async def test_evidence_counts_skipped_repetitions_also_after_a_restart(tmp_path
 
 
 async def test_power_loss_together_with_a_lost_client_machine_is_not_effective(tmp_path):
-    async with start_fault_rig(create_fault_spec(), tmp_path) as harness:
+    async with start_fault_harness(create_fault_spec(), tmp_path) as harness:
         fields = {"index": 0, "planned": False, "confirmed": True, "block_writes": 9}
         await harness.timeline.begin_event(action="power_loss", role="server", **fields)
         assert harness.injector.get_evidence({}).effective_count == 1
@@ -224,7 +224,7 @@ async def test_power_loss_together_with_a_lost_client_machine_is_not_effective(t
 
 async def test_timeline_of_several_pages_is_loaded_whole(tmp_path, monkeypatch):
     monkeypatch.setattr("stamphunt.faults.timeline._PAGE_EVENT_COUNT", 4)
-    async with start_fault_rig(create_fault_spec(), tmp_path) as harness:
+    async with start_fault_harness(create_fault_spec(), tmp_path) as harness:
         for _ in range(2):
             for event in harness.timeline.get_open_events():
                 await harness.timeline.end_event(event.id)
@@ -242,7 +242,7 @@ async def test_disk_stays_slow_across_a_power_loss_until_its_fault_ends(tmp_path
     slow_disk = FOREVER | {"action": "slow_disk", "delay": 0.3}
     spec = create_fault_spec(slow_disk, BRIEF | {"action": "power_loss"})
     path = tmp_path / "nodes/server-0" / SYNC_DELAY_FILE
-    async with start_fault_rig(spec, tmp_path) as harness:
+    async with start_fault_harness(spec, tmp_path) as harness:
         await harness.wait_for_event(0)
         harness.elapsed_seconds = 1
         assert not (await harness.wait_for_end(1)).error

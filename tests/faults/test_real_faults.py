@@ -16,7 +16,7 @@ from stamphunt.faults.validation import check_faults, needs_volatile_disk
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.run import Endpoint
 from stamphunt.runtime.disk import sync_directory
-from tests.support.faults import create_fault_spec, start_fault_rig
+from tests.support.faults import create_fault_spec, start_fault_harness
 from tests.support.namespaces import enter_namespaces, mount_tmpfs
 from tests.support.nodes import wait_until
 
@@ -50,7 +50,7 @@ async def test_loop_disk_fills_up_loses_unsynced_writes_and_is_remounted(request
     check_faults(spec, 0, HostConfig(), has_services=True)
     assert not needs_volatile_disk(spec, "server", has_services=True)
     directory = tmp_path / "nodes" / "server-0"
-    async with start_fault_rig(spec, tmp_path) as harness:
+    async with start_fault_harness(spec, tmp_path) as harness:
         assert not os.path.ismount(tmp_path / "nodes" / "checker-0")
         write_synced(directory / "large", bytes(1 << 20))
         write_synced(directory / "data", b"synced")
@@ -88,7 +88,7 @@ async def test_filler_fills_only_the_named_file_system(request, tmp_path):
         check_faults(create_fault_spec({"at": 0, "action": "fill_disk"}), 0, config, False)
     spec = create_fault_spec(FOREVER | {"action": "fill_disk"})
     check_faults(spec, 0, config, has_services=False)
-    async with start_fault_rig(spec, tmp_path, config, has_services=False) as harness:
+    async with start_fault_harness(spec, tmp_path, config, has_services=False) as harness:
         await harness.wait_for_event(0)
         assert os.statvfs(brick).f_bfree == 0 and not is_full(other)
     assert not list(brick.iterdir()) and not is_full(brick)
@@ -137,7 +137,7 @@ async def test_local_partition_drops_the_packets_of_one_node(
     endpoints = spec.endpoints
     cut = Link(endpoints["relay-0"], endpoints["server-0"])
     intact = Link(endpoints["relay-0"], endpoints["server-1"])
-    async with start_fault_rig(spec, tmp_path, elapsed_seconds=1) as harness:
+    async with start_fault_harness(spec, tmp_path, elapsed_seconds=1) as harness:
         await harness.wait_for_event(0)
         assert cut.get_open_directions() == expected
         assert intact.get_open_directions() == (True, True)

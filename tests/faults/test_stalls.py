@@ -12,7 +12,7 @@ import pytest
 
 from stamphunt.agent.stall_probe import StallProbe
 from stamphunt.faults.actions.loop_disk import LoopDisk
-from tests.support.faults import create_fault_spec, start_fault_rig
+from tests.support.faults import create_fault_spec, start_fault_harness
 from tests.support.namespaces import require_root
 from tests.support.nodes import wait_until
 from tests.support.runs import Run
@@ -86,7 +86,7 @@ def test_probe_reports_the_time_for_which_its_process_was_stopped():
 
 
 async def test_stall_grows_in_the_timeline_and_counts_once_across_a_restart(tmp_path):
-    async with start_fault_rig(create_fault_spec(), tmp_path) as harness:
+    async with start_fault_harness(create_fault_spec(), tmp_path) as harness:
         timeline, metadata = harness.timeline, harness.coordinator.metadata
         await wait_until(lambda: timeline.get_time() > 0.5)
         for seconds in (0.1, 0.4, 0.4):

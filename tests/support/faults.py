@@ -89,7 +89,7 @@ class IdleProcesses:
         return "paused" if is_stopped else "running"
 
 
-class FaultRig:
+class FaultHarness:
     def __init__(self, spec, directory, host_config, has_services):
         self.spec = spec
         self.directory = directory
@@ -149,11 +149,11 @@ class FaultRig:
 
 
 @contextlib.asynccontextmanager
-async def start_fault_rig(
+async def start_fault_harness(
     spec, directory, host_config=None, has_services=True, elapsed_seconds=0.0
 ):
     metadata = start_metadata_store(spec, directory)
-    harness = FaultRig(spec, directory, host_config or HostConfig(), has_services)
+    harness = FaultHarness(spec, directory, host_config or HostConfig(), has_services)
     harness.elapsed_seconds = elapsed_seconds
     try:
         await harness.start_agent()
