@@ -115,7 +115,7 @@ def test_every_set_gets_heal_windows_without_faults(sets):
 
 
 def test_steps_have_the_victims_and_the_times_that_their_classes_name():
-    events = simulate_generator(create_generator_spec(duration=600), undo_seconds=0.05).get_events()
+    events = simulate_generator(create_generator_spec(18, 600), undo_seconds=0.05).get_events()
     steps = {}
     for event in events:
         key = event.sequence_id, parse_sequence_class(event.sequence_class)

@@ -29,7 +29,9 @@ from stamphunt.targets.protocol import Target
 
 _RESTART_TIMEOUT_SECONDS = 30.0  # for each attempt to undo a fault
 # Long enough that a write is in progress at most power losses, also at ten writes per second.
-_SYNC_STALL_SECONDS = 0.15
+_SYNC_STALL_SECONDS = 0.1
+_SLOW_SYNC_DELAY_SECONDS = 0.04
+_SLOW_SYNC_COUNT = 3
 
 
 class NodeFaults:
@@ -92,8 +94,7 @@ class NodeFaults:
         async with self._lock:
             self._active[order.id] = order
             if action == "power_loss" and self._emulates_power_loss:
-                await asyncio.to_thread(disk_faults.stall_syncs, self._directory)
-                await asyncio.sleep(_SYNC_STALL_SECONDS)
+                await self._stop_syncs()
             if action in DOWN_ACTIONS:
                 await self._processes.kill(self._get_names(order))
             elif action == "pause":
@@ -124,6 +125,15 @@ class NodeFaults:
             async with self._lock:
                 with contextlib.suppress(FaultError, OSError):
                     await asyncio.to_thread(self._update_fill)
+
+    async def _stop_syncs(self) -> None:
+        """Slow the syncs down first, or the power would never fail between two in a row."""
+        delay = get_sync_delay([order.settings for order in self._active.values()])
+        delay = max(delay, _SLOW_SYNC_DELAY_SECONDS)
+        await asyncio.to_thread(disk_faults.set_sync_delay, self._directory, delay)
+        await asyncio.sleep(_SLOW_SYNC_COUNT * _SLOW_SYNC_DELAY_SECONDS)
+        await asyncio.to_thread(disk_faults.stall_syncs, self._directory)
+        await asyncio.sleep(_SYNC_STALL_SECONDS)
 
     async def _start_processes(self, names: list[str]) -> None:
         """Raise FaultError if they do not come up although no other fault is in their way."""
