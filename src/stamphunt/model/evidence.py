@@ -81,6 +81,7 @@ class FaultEvidence(Struct, kw_only=True):
     planned_count: int = 0  # faults that were due before their phase ended, skipped ones included
     carried_out_count: int = 0  # of those, the ones that their machine confirmed
     effective_count: int = 0  # server faults that were tested: confirmed, and under writes
+    unobserved_count: int = 0  # not tested, because a client host lost its outcomes at that time
     expects_effect: bool = False  # whether the scenario has server faults
     errors: list[str] = []  # one sentence per fault that could not be applied or undone
     stall_seconds: float = 0.0  # the total time during which the environment was stalled
