@@ -43,9 +43,10 @@ CASES = {
 
 def prepare_cluster(options):
     coordinator, *addresses = options.addresses
-    if len(addresses) < len(ROLES) + 3:
-        raise SystemExit(f"{len(options.addresses)} addresses were given; at least 10 are required")
-    roles = ROLES + ["server"] * (len(addresses) - len(ROLES))
+    roles = ["checker"] * options.history_machines + ["client"] * options.client_machines
+    if len(addresses) < len(roles) + 3:
+        raise SystemExit(f"{len(addresses) + 1} addresses were given; expected {len(roles) + 4}")
+    roles += ["server"] * (len(addresses) - len(roles))
     settings = {
         "etcd": [f"https://{address}:{ETCD_PORT}" for address in addresses[:3]],
         "data_directory": str(options.data_directory),
@@ -128,7 +129,7 @@ def start_machine(options):
         raise SystemExit(f"wrong findings in {failed}" if failed else 0)
     machine = cluster["machines"][options.index - 1]
     processes = [subprocess.Popen([*COMMAND, "node", path, machine["name"]])]
-    if machine["roles"] == ["checker"]:
+    if machine in cluster["machines"][:3]:
         processes.append(start_etcd(options.directory, cluster, machine))
     try:
         processes[0].wait()
@@ -144,6 +145,8 @@ def main():
     prepare.add_argument("directory", type=Path)
     prepare.add_argument("addresses", nargs="+")
     prepare.add_argument("--data-directory", type=Path, default="/var/tmp/stamphunt")
+    prepare.add_argument("--history-machines", type=int, default=ROLES.count("checker"))
+    prepare.add_argument("--client-machines", type=int, default=ROLES.count("client"))
     prepare.set_defaults(function=prepare_cluster)
     start = commands.add_parser("start")
     start.add_argument("directory", type=Path)
