@@ -220,6 +220,10 @@ async def test_power_loss_together_with_a_lost_client_machine_is_not_effective(t
         assert harness.injector.get_evidence({}).effective_count == 1
         await harness.timeline.begin_event(action="unreachable", role="client", **fields)
         assert harness.injector.get_evidence({}).effective_count == 0
+        await harness.timeline.begin_event(action="kill", role="server", **fields)
+        assert harness.injector.get_evidence({}).effective_count == 1
+        evidence = harness.injector.get_evidence({}, has_many_lost_outcomes=True)
+        assert (evidence.effective_count, evidence.unobserved_count) == (0, 2)
 
 
 async def test_timeline_of_several_pages_is_loaded_whole(tmp_path, monkeypatch):

@@ -77,7 +77,9 @@ class FaultInjector:
         """Return when each fault has ended, or will stay open in the timeline."""
         await self._follower.wait_until_idle()
 
-    def get_evidence(self, phase_seconds: Mapping[str, float]) -> FaultEvidence:
+    def get_evidence(
+        self, phase_seconds: Mapping[str, float], has_many_lost_outcomes: bool = False
+    ) -> FaultEvidence:
         """`phase_seconds` has the real length of each phase that has faults."""
         events = self._timeline.get_events()
         ordered = [event for event in events if event.planned and not is_bystander(event)]
@@ -86,8 +88,17 @@ class FaultInjector:
         client_losses = [
             event.begin_seconds
             for event in events
-            if event.role == "client" and event.action in ("unreachable", "power_loss", "wipe_disk")
+            if event.role == "client"
+            and (
+                event.action in ("unreachable", "power_loss", "wipe_disk")
+                or event.end_seconds is None
+            )
         ]
+        unobserved_ids = {
+            event.id
+            for event in events
+            if _is_unobserved(event, client_losses, has_many_lost_outcomes)
+        }
         errors = [f"fault {e.action} on {e.node} failed: {e.error}" for e in events if e.error]
         if self._scenario.fault_generator is not None and not generated:
             errors.append("[fault_generator] started no fault")
@@ -95,7 +106,8 @@ class FaultInjector:
             planned_count=max(listed_count, len(ordered) - len(generated))
             + sum(not event.skipped for event in generated),
             carried_out_count=sum(event.confirmed for event in ordered),
-            effective_count=sum(_is_effective(event, client_losses) for event in events),
+            effective_count=sum(_has_effect(e) and e.id not in unobserved_ids for e in events),
+            unobserved_count=len(unobserved_ids),
             expects_effect=bool(self._scenario.get_fault_actions("server")),
             errors=errors,
             stall_seconds=self._timeline.health.get_stall_seconds(),
@@ -132,11 +144,20 @@ class FaultInjector:
         return FaultGenerator(self._spec, coverage, max(numbers, default=0) + 1)
 
 
-def _is_effective(event: FaultEvent, client_loss_times: Collection[float]) -> bool:
+def _has_effect(event: FaultEvent) -> bool:
+    return event.role in ("server", "metadata") and event.confirmed and event.block_writes > 0
+
+
+def _is_unobserved(
+    event: FaultEvent, client_loss_times: Collection[float], has_many_lost_outcomes: bool
+) -> bool:
     """A client machine that is lost with a server takes along the acknowledgements at risk."""
-    if event.role not in ("server", "metadata") or not event.confirmed or not event.block_writes:
-        return False
-    return event.action not in ("power_loss", "wipe_disk") or all(
-        abs(seconds - event.begin_seconds) > _UNCONFIRMED_OUTCOME_SECONDS
-        for seconds in client_loss_times
+    is_exposed = has_many_lost_outcomes or event.action in ("power_loss", "wipe_disk")
+    return (
+        _has_effect(event)
+        and is_exposed
+        and any(
+            abs(seconds - event.begin_seconds) <= _UNCONFIRMED_OUTCOME_SECONDS
+            for seconds in client_loss_times
+        )
     )

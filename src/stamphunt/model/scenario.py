@@ -68,6 +68,7 @@ class VerdictSettings(Section, frozen=True, kw_only=True):
     min_load_fraction: Fraction = 0.25  # of the planned block writes
     min_fault_fraction: Fraction = 0.9  # of the planned faults
     max_error_fraction: Fraction = 0.02  # of the reads, and of the writes, outside faults
+    max_lost_outcome_fraction: Fraction = 0.01  # beyond it, coinciding faults are not tested
     min_narrow_bound_fraction: Fraction = 0.5  # of all operations, and of those during faults
     max_stall_fraction: Fraction = 0.5  # of the run's duration
 
