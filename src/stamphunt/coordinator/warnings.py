@@ -39,7 +39,7 @@ def describe_weak_settings(spec: RunSpec) -> list[str]:
 
 
 def describe_stalls(stall_seconds: float) -> list[str]:
-    if not stall_seconds:
+    if stall_seconds < 0.1:
         return []
     return [
         f"a server's machine was stalled for {stall_seconds:.1f} s, which extended heal windows"
