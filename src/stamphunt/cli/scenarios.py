@@ -10,7 +10,7 @@ from msgspec import structs
 
 from stamphunt.cli.output import print_json, print_lines, print_message
 from stamphunt.model.errors import ConfigurationError
-from stamphunt.model.fault_settings import list_first_seconds
+from stamphunt.model.fault_settings import FIRST_GENERATED_SECONDS, list_first_seconds
 from stamphunt.model.scenario import Contract, Duration, Fraction, Scenario
 from stamphunt.model.scenario_file import convert_scenario, describe_scenario, load_scenario
 from stamphunt.model.scenario_limits import validate_scenario
@@ -111,7 +111,9 @@ def _replace_duration(scenario: Scenario, duration: float) -> Scenario:
     timed = list(zip(scenario.faults, list_first_seconds(scenario.faults), strict=True))
     faults = [fault for fault, seconds in timed if fault.phase != "load" or seconds < duration]
     times = [seconds for fault, seconds in timed if (fault.role, fault.phase) == ("server", "load")]
-    if scenario.fault_generator is None and duration <= (first_seconds := min(times, default=0)):
+    if scenario.fault_generator is not None:
+        times.append(FIRST_GENERATED_SECONDS)
+    if duration <= (first_seconds := min(times, default=0)):
         raise ConfigurationError(
             f"--duration {duration:g}s leaves out every server fault of the load, so that `pass` "
             f"would prove nothing about them; the first begins at {first_seconds:g} s"

@@ -37,6 +37,7 @@ DESTRUCTIVE_ACTIONS: tuple[FaultAction, ...] = ("wipe_disk", "corrupt_disk", "co
 
 MAX_SCHEDULED_FAULTS = 200_000
 MAX_SEQUENCE_STEPS = 4
+FIRST_GENERATED_SECONDS = 1.0  # a load of this length or less may get no generated fault
 MAX_DAMAGED_BYTES = 64 << 20
 
 _PROCESS_ROLES = {"relay": "client", "client": "client", "journal": "checker", "judge": "checker"}
@@ -151,7 +152,10 @@ def validate_faults(
     check_range("the number of scheduled faults", scheduled_count, 0, MAX_SCHEDULED_FAULTS)
 
 
-def validate_fault_generator(settings: FaultGeneratorSettings) -> None:
+def validate_fault_generator(settings: FaultGeneratorSettings, load_duration: float) -> None:
+    if load_duration <= FIRST_GENERATED_SECONDS:
+        problem = f"[fault_generator] needs more than {FIRST_GENERATED_SECONDS:g} s"
+        raise InvalidValueError("duration", load_duration, problem)
     if settings.actions == []:
         raise InvalidValueError("fault_generator.actions", [], "expected at least one action")
     for name, minimum, maximum, unit in (

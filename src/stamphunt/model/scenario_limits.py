@@ -139,7 +139,7 @@ def _check_faults(scenario: Scenario, server_count: int | None) -> None:
     }
     validate_faults(scenario.faults, scenario.duration, node_counts)
     if scenario.fault_generator is not None:
-        validate_fault_generator(scenario.fault_generator)
+        validate_fault_generator(scenario.fault_generator, scenario.duration)
     file_blocks = scenario.workload.file_size // scenario.block_size
     for index, fault in enumerate(scenario.faults):
         max_count = min(file_blocks - fault.block, MAX_DAMAGED_BYTES // scenario.block_size)
