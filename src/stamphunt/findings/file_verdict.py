@@ -6,6 +6,8 @@ from stamphunt.model.evidence import RunEvidence
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import Scenario
 
+_MIN_ATTEMPT_COUNT = 3  # fewer steps of a kind may all have met a fault
+
 
 def list_file_shortfalls(scenario: Scenario, evidence: RunEvidence) -> Iterator[str]:
     files, settings, limits = evidence.files, scenario.workload.files, scenario.verdict
@@ -23,6 +25,13 @@ def list_file_shortfalls(scenario: Scenario, evidence: RunEvidence) -> Iterator[
         )
     elif untested := sorted(set(settings.operations or ()) - set(files.list_tested_operations())):
         yield f"workload.files.operations has {untested}, but the store acknowledged no such step"
+    for kind, count in sorted(files.step_errors.items()):
+        if (
+            acknowledged_count
+            and count >= _MIN_ATTEMPT_COUNT
+            and kind not in files.steps_acknowledged
+        ):
+            yield f"all {count:,} file steps of the kind {kind} failed"
     if files.steps_failed_outside_faults > limits.max_error_fraction * issued_count:
         yield (
             f"{files.steps_failed_outside_faults:,} of {issued_count:,} file steps failed or timed "

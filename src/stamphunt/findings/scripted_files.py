@@ -2,6 +2,7 @@
 
 import struct
 
+from msgspec import structs
 from xxhash import xxh3_64_intdigest
 
 from stamphunt.judge.files.content import STAMP_FILE_INDEX, ScriptContent, locate_pieces
@@ -9,7 +10,7 @@ from stamphunt.judge.files.description import describe_origin, list_step_records
 from stamphunt.judge.files.entries import KnownBytes, QueryKind, ScriptEntry, ScriptOutcome
 from stamphunt.judge.files.identity import ScriptId
 from stamphunt.judge.files.observations import IllegalAnswer
-from stamphunt.judge.files.rule import ViolationKind, list_inodes
+from stamphunt.judge.files.rule import ViolationKind, judge_answer, list_inodes
 from stamphunt.judge.files.script import DIRECTORY, FileImage
 from stamphunt.model.content import SECTOR_SIZE
 from stamphunt.model.findings import Finding, FindingKind, FindingSource, SectorRun
@@ -39,11 +40,18 @@ def build_file_finding(
     runs = [run for image in images for run in image.slice_runs(start, min(start + 1, end))]
     expected_steps = list(dict.fromkeys(run.step_number for run in runs))
     sectors = _list_sector_runs(content, layout, illegal, start, shown_end)
-    kind, statement, synced_step = _classify_violation(entry, illegal, sectors)
+    kind, statement, synced_step = _classify_violation(illegal, sectors)
+    if _shows_refused_write(content, entry, illegal):
+        kind = FindingKind.REFUSED_WRITE_APPLIED
     if violation.kind is ViolationKind.BYTES:
         statement += f" where {' or '.join(map(describe_origin, expected_steps or [0]))} belong"
     elif violation.kind is ViolationKind.SIZE:
         statement += f", but step {bounds.last_step} leaves {images[-1].size:,} bytes"
+    if violation.kind not in (ViolationKind.DIVERGED, ViolationKind.TOO_FEW_COPIES):
+        statement += (
+            f": no state from step {synced_step}, which it must reflect, "
+            f"to step {bounds.last_step} allows that"
+        )
     subject = "The audit of a replica" if source == "audit" else _QUERY_NAMES[query.kind]
     has_name = violation.name in content.script.states[bounds.last_step].inodes
     address, content_id = _make_ledger_key(entry.script_id)
@@ -55,8 +63,7 @@ def build_file_finding(
         found_bytes=content.decode_range(query.offset, illegal.answer.pieces, start, shown_end),
         found_stamps=sectors,
         replicas=[],
-        summary=f"{subject} {statement}: no state from step {synced_step}, which it must reflect, "
-        f"to step {bounds.last_step} allows that.",
+        summary=f"{subject} {statement}.",
         source=source,
         found_size=found_size,
         script=ScriptEvidence(
@@ -73,6 +80,18 @@ def build_file_finding(
         ),
         address=address,
         content=content_id,
+    )
+
+
+def _shows_refused_write(
+    content: ScriptContent, entry: ScriptEntry, illegal: IllegalAnswer
+) -> bool:
+    """Return whether the answer would be legal if the refused step had been issued."""
+    bounds = structs.replace(illegal.bounds, last_step=entry.completed_count + 1)
+    return (
+        entry.outcome is ScriptOutcome.REFUSED
+        and illegal.violation.kind in (ViolationKind.SIZE, ViolationKind.BYTES)
+        and judge_answer(content, bounds, illegal.query, illegal.answer) is None
     )
 
 
@@ -96,9 +115,9 @@ def _list_images(content: ScriptContent, illegal: IllegalAnswer) -> list[FileIma
 def _locate_violation(illegal: IllegalAnswer, expected: FileImage) -> tuple[int, int, int | None]:
     """Return the wrong byte range, and the file's size if that is wrong and known."""
     violation, query, answer = illegal.violation, illegal.query, illegal.answer
-    if violation.kind is ViolationKind.BYTES:
+    if violation.kind in (ViolationKind.BYTES, ViolationKind.DIVERGED, ViolationKind.DUPLICATE):
         return violation.start, violation.end, None
-    if violation.kind is ViolationKind.ABSENT:
+    if violation.kind in (ViolationKind.ABSENT, ViolationKind.TOO_FEW_COPIES):
         return 0, expected.size, None
     size = answer.size if query.kind is QueryKind.STAT else query.offset + answer.byte_count
     is_known = query.kind is QueryKind.STAT or (
@@ -137,7 +156,7 @@ def _list_sector_runs(
 
 
 def _classify_violation(
-    entry: ScriptEntry, illegal: IllegalAnswer, sectors: list[SectorRun]
+    illegal: IllegalAnswer, sectors: list[SectorRun]
 ) -> tuple[FindingKind, str, int]:
     """Return the kind, what was observed, and the step that the answer had to reflect."""
     violation, bounds = illegal.violation, illegal.bounds
@@ -147,6 +166,14 @@ def _classify_violation(
             return FindingKind.MISSING_FILE, "did not find the name", bounds.name_step
         case ViolationKind.PRESENT:
             return FindingKind.UNEXPECTED_FILE, "found the name", bounds.name_step
+        case ViolationKind.DUPLICATE:
+            return FindingKind.UNEXPECTED_FILE, "found the name more than once", bounds.name_step
+        case ViolationKind.DIVERGED:
+            text = "found that it differs from the others, which an unknown step does not excuse"
+            return FindingKind.REPLICA_MISMATCH, text, bounds.data_step
+        case ViolationKind.TOO_FEW_COPIES:
+            text = "found that the store names fewer servers than contract.replica_count"
+            return FindingKind.MISSING_REPLICA, text, bounds.name_step
         case ViolationKind.SIZE if query.kind is QueryKind.STAT:
             return FindingKind.WRONG_SIZE, f"found {answer.size:,} bytes", bounds.size_step
         case ViolationKind.SIZE:
@@ -156,9 +183,7 @@ def _classify_violation(
     piece = next(piece for _, end, piece in pieces if end > violation.start)
     states = {run.state for run in sectors}
     if isinstance(piece, KnownBytes):
-        is_refused = entry.outcome is ScriptOutcome.REFUSED and piece.step_number > bounds.last_step
-        kind = FindingKind.REFUSED_WRITE_APPLIED if is_refused else FindingKind.STALE_READ
-        text = describe_origin(piece.step_number)
+        kind, text = FindingKind.STALE_READ, describe_origin(piece.step_number)
     elif "foreign" in states:
         kind, text = FindingKind.FOREIGN_BLOCK, "bytes of another run"
     elif "misdirected" in states:

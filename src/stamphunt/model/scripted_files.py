@@ -28,7 +28,7 @@ class FileSettings(Section, frozen=True, kw_only=True):
 class FileLocation(Struct, frozen=True):
     """Where the copies of a scripted file are."""
 
-    servers: tuple[int, ...] = ()  # none if the adapter cannot tell
+    servers: tuple[int, ...] = ()  # none if the store has no copy
     # If the copies are extents: the key and the size of the file's first extent.
     key: str = ""
     extent_size: int = 0
@@ -39,6 +39,7 @@ class FileEvidence(Struct, kw_only=True):
 
     steps_acknowledged: dict[str, int] = {}  # by the kind of step
     steps_failed: int = 0
+    step_errors: dict[str, int] = {}  # by the kind of step, without EOPNOTSUPP
     steps_failed_outside_faults: int = 0
     steps_skipped: int = 0  # they follow a failed step
     last_error: str = ""
@@ -58,6 +59,7 @@ class FileEvidence(Struct, kw_only=True):
         }
         return FileEvidence(
             steps_acknowledged=dict(steps),
+            step_errors=dict(Counter(self.step_errors) + Counter(other.step_errors)),
             last_error=other.last_error or self.last_error,
             pending_reasons=(self.pending_reasons + other.pending_reasons)[:_MAX_PENDING_REASONS],
             gaps=sorted({*self.gaps, *other.gaps}),

@@ -7,7 +7,7 @@ from typing import Protocol, cast, runtime_checkable
 
 import numpy as np
 
-from stamphunt.model.placement import HOLE_EXTENT, ExtentId, ExtentLocation, ExtentState, Placement
+from stamphunt.model.placement import ExtentId, ExtentLocation, ExtentState, Placement
 from stamphunt.model.scripted_files import FileLocation
 from stamphunt.targets.protocol import ReplicaFile, ReplicaReader, Target
 from stamphunt.targets.server_registry import ServerRegistry
@@ -103,17 +103,19 @@ class ExtentTarget(Target):
             is_exact=len(numbers) == extent_count and not has_unknown,
         )
 
-    async def locate_first_extent(self, path: str) -> ExtentLocation:
+    async def locate_first_extent(self, path: str) -> ExtentLocation | None:
         """Locate the start of a scripted file. Raises OSError, such as FileNotFoundError."""
-        return HOLE_EXTENT
+        return None
 
-    async def locate_file(self, path: str) -> FileLocation:
+    async def locate_file(self, path: str) -> FileLocation | None:
         try:
             location = await self.locate_first_extent(path)
         except FileNotFoundError:
             return FileLocation()
+        if location is None:
+            return None
         (servers,) = await self.resolve_servers([location])
-        extent_blocks = await self.get_extent_blocks() if location.key else 0
+        extent_blocks = await self.get_extent_blocks() if location.key or not servers else 0
         return FileLocation(
             servers, location.key, extent_blocks * self.context.spec.layout.block_size
         )

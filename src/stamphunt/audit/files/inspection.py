@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from stamphunt.audit.timeouts import get_read_timeout
@@ -11,13 +11,18 @@ from stamphunt.judge.files.bounds import get_final_bounds
 from stamphunt.judge.files.content import ScriptContent
 from stamphunt.judge.files.entries import (
     FaultSpans,
-    FileAnswer,
     FileQuery,
     QueryKind,
     ScriptEntry,
     ScriptOutcome,
 )
-from stamphunt.judge.files.observations import NO_FAULTS, IllegalAnswer
+from stamphunt.judge.files.final_state import (
+    FileAnswers,
+    judge_copies,
+    judge_read_back,
+    needs_copies,
+)
+from stamphunt.judge.files.observations import IllegalAnswer
 from stamphunt.judge.files.protocol import (
     LOCATE_FILES,
     QUERY_COPIES,
@@ -26,7 +31,6 @@ from stamphunt.judge.files.protocol import (
     CopyQueries,
     FileQueryError,
 )
-from stamphunt.judge.files.rule import StepBounds, judge_answer
 from stamphunt.judge.files.script import Script
 from stamphunt.metadata.store import MetadataUnavailableError
 from stamphunt.model.process_names import ProcessKind
@@ -39,8 +43,6 @@ from stamphunt.transport.method import Method, Request, Response, RpcError
 
 _ROUTE_ATTEMPT_COUNT = 2
 _HOST_BACKOFF_SECONDS = 10.0
-
-_Answers = dict[FileQuery, FileAnswer]
 
 
 @dataclass
@@ -98,8 +100,8 @@ class ScriptInspector:
             inspection.errors.append(f"the read-back failed: {error}")
         else:
             bounds = get_final_bounds(script, entry, self._spec.contract, faults)
-            pairs = zip(queries, answers, strict=True)
-            inspection.read_back = _judge_answers(content, bounds, pairs, client_index)
+            by_query = dict(zip(queries, answers, strict=True))
+            inspection.read_back = judge_read_back(content, bounds, by_query, client_index)
         return inspection
 
     async def inspect_copies(self, entry: ScriptEntry, faults: FaultSpans) -> ScriptInspection:
@@ -111,12 +113,16 @@ class ScriptInspector:
         paths = [entry.script_id.get_path(layout, name) for name in names]
         try:
             _, locations = await self._call_client(entry, LOCATE_FILES, lambda _: paths)
-            await self.registry.load_indexes([s for item in locations for s in item.servers])
+            await self.registry.load_indexes(
+                [s for item in locations if item for s in item.servers]
+            )
         except (RpcError, MetadataUnavailableError) as error:
             inspection.errors.append(f"the placement query failed: {error}")
             return inspection
-        inspection.locations = dict(zip(names, locations, strict=True))
-        answers: dict[str, dict[int, _Answers]] = defaultdict(lambda: defaultdict(dict))
+        inspection.locations = {
+            name: item for name, item in zip(names, locations, strict=True) if item
+        }
+        answers: dict[str, dict[int, FileAnswers]] = defaultdict(lambda: defaultdict(dict))
 
         async def read_server(server: int) -> None:
             try:
@@ -128,30 +134,17 @@ class ScriptInspector:
                 answers[query.name][server][query] = answer
 
         await asyncio.gather(*map(read_server, inspection.list_servers()))
-        for name in sorted(answers):
-            is_extent = bool(inspection.locations[name].key)
-            inspection.copies[name] = self._judge_copies(entry, faults, answers[name], is_extent)
-        return inspection
-
-    def _judge_copies(
-        self, entry: ScriptEntry, faults: FaultSpans, copies: dict[int, _Answers], is_extent: bool
-    ) -> dict[int, IllegalAnswer | None]:
-        """A fault excuses the loss of unsynced steps, but not that finished copies differ."""
-        content, contract = (
-            ScriptContent(self._spec.layout.run_id, entry.script_id),
-            self._spec.contract,
-        )
-        strict_bounds = get_final_bounds(content.script, entry, contract, NO_FAULTS)
+        contract = self._spec.contract
         bounds = get_final_bounds(content.script, entry, contract, faults)
-        first, *others = copies.values()
-        if entry.outcome is ScriptOutcome.FINISHED and any(item != first for item in others):
-            bounds = strict_bounds
-        if is_extent and bounds != strict_bounds:
-            return dict.fromkeys(copies)
-        return {
-            server: next(iter(_judge_answers(content, bounds, copies[server].items())), None)
-            for server in sorted(copies)
-        }
+        for name, location in inspection.locations.items():
+            if name in answers:
+                copies = judge_copies(
+                    content, bounds, location, answers[name], contract.replica_count
+                )
+                inspection.copies[name] = copies
+            elif not location.servers and needs_copies(content.script, bounds, name, location):
+                inspection.errors.append(f"the store names no server for {name}")
+        return inspection
 
     async def _read_copies(
         self,
@@ -159,7 +152,7 @@ class ScriptInspector:
         entry: ScriptEntry,
         locations: dict[str, FileLocation],
         server: int,
-    ) -> _Answers:
+    ) -> FileAnswers:
         """An extent has no size of its own, so it is read only up to a finished file's size."""
         final_state, queries, keys = content.script.states[-1], [], {}
         for name, location in locations.items():
@@ -206,22 +199,3 @@ class ScriptInspector:
 def _list_queries(script: Script, name: str) -> list[FileQuery]:
     length = script.get_max_size() + PAGE_SIZE
     return [FileQuery(QueryKind.READ, name, 0, length), FileQuery(QueryKind.STAT, name)]
-
-
-def _judge_answers(
-    content: ScriptContent,
-    bounds: StepBounds,
-    pairs: Iterable[tuple[FileQuery, FileAnswer]],
-    client_index: int | None = None,
-) -> list[IllegalAnswer]:
-    return [
-        IllegalAnswer(
-            violation=violation,
-            bounds=bounds,
-            query=query,
-            answer=answer,
-            client_index=client_index,
-        )
-        for query, answer in pairs
-        if (violation := judge_answer(content, bounds, query, answer))
-    ]

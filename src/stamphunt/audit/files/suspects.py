@@ -69,7 +69,10 @@ class SuspectResolver:
             if answers := inspection.list_illegal_answers():
                 await self._refresh_faults()
                 deadline = self._get_heal_deadline(entry, inspection.list_servers())
-                signature = inspection.locations, [item.violation for item in answers]
+                signature = (
+                    inspection.locations,
+                    [(item.violation, item.answer) for item in answers],
+                )
                 if begin_seconds < deadline:
                     first = None
                     progress_seconds = deadline if deadline < math.inf else progress_seconds
@@ -137,7 +140,8 @@ class SuspectResolver:
         if server not in copies:
             error = "the read failed, or the copy is an extent of an unfinished file"
             return ReplicaEvidence(server=name, state="unreachable", error=error)
-        if (illegal := copies[server]) is None:
+        illegal = copies[server]
+        if illegal is None or illegal.violation.kind is ViolationKind.TOO_FEW_COPIES:
             return ReplicaEvidence(server=name, state="correct")
         if illegal.violation.kind is ViolationKind.ABSENT:
             return ReplicaEvidence(server=name, state="missing")

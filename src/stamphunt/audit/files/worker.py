@@ -83,7 +83,10 @@ def count_steps(spec: RunSpec, last_entries: list[ScriptEntry]) -> FileEvidence:
         if entry.error:
             counts.steps_failed += 1
             counts.steps_skipped += len(steps) - entry.completed_count - 1
-            counts.last_error = f"{steps[entry.completed_count].kind}: {entry.error}"
+            kind = steps[entry.completed_count].kind.value
+            counts.last_error = f"{kind}: {entry.error}"
+            if entry.outcome is not ScriptOutcome.UNSUPPORTED:
+                counts.step_errors[kind] = counts.step_errors.get(kind, 0) + 1
     counts.steps_acknowledged = dict(kinds)
     return counts
 

@@ -1,5 +1,6 @@
 """Derives the bounds of the rule from a script's progress, the contract and the faults."""
 
+import itertools
 import math
 from bisect import bisect_left
 from collections.abc import Iterable
@@ -70,6 +71,7 @@ def get_observation_bounds(
         is_append_atomic=contract.atomic_append and not may_lose_steps,
         may_cache_names=contract.metadata_cache_window > 0,
         is_listing_complete=not has_outage,
+        may_follow_lost_step=_may_follow_lost_step(script, entry, contract, faults),
     )
 
 
@@ -84,6 +86,7 @@ def get_final_bounds(
         size_step=data_step,
         data_step=data_step,
         last_step=get_last_step(script, entry, contract),
+        may_follow_lost_step=_may_follow_lost_step(script, entry, contract, faults),
     )
 
 
@@ -103,6 +106,24 @@ def _count_trusted_steps(entry: ScriptEntry, contract: Contract, faults: FaultSp
     windows = () if contract.sync_reports_loss else entry.sync_windows
     counts = (item.first_step - 1 for item in windows if overlaps_any(item.span, faults.losses))
     return min(counts, default=entry.completed_count)
+
+
+def _may_follow_lost_step(
+    script: Script, entry: ScriptEntry, contract: Contract, faults: FaultSpans
+) -> bool:
+    """Return whether a fault may have undone a name while the script went on."""
+    if contract.sync_reports_loss or not entry.sync_windows:
+        return False
+    if _count_trusted_steps(entry, contract, faults) < entry.completed_count:
+        return True
+    # A name that awaits its sync has no window yet.
+    synced_count = script.find_last_step(StepKind.SYNC_DIRECTORY, entry.completed_count)
+    steps = script.steps[synced_count : get_last_step(script, entry, contract)]
+    span = TimeSpan(entry.sync_windows[0].span.begin, math.inf)
+    return overlaps_any(span, faults.losses) and any(
+        step.kind is StepKind.REPLACE and following.kind is not StepKind.SYNC_DIRECTORY
+        for step, following in itertools.pairwise(steps)
+    )
 
 
 def _merge_spans(spans: Iterable[TimeSpan]) -> list[TimeSpan]:

@@ -30,8 +30,8 @@ class CopyQueries(Struct, array_like=True):
 QUERY_FILES: Method[ClientQueries, list[FileAnswer]] = Method(
     "files.query", ClientQueries, list[FileAnswer]
 )
-LOCATE_FILES: Method[list[str], list[FileLocation]] = Method(
-    "files.locate", list[str], list[FileLocation]
+LOCATE_FILES: Method[list[str], list[FileLocation | None]] = Method(
+    "files.locate", list[str], list[FileLocation | None]
 )
 # Served by `scanner-N`.
 QUERY_COPIES: Method[CopyQueries, list[FileAnswer]] = Method(

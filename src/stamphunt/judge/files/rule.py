@@ -1,7 +1,7 @@
 """The rule: the name, the size and each byte must each come from a step within the bounds."""
 
 import posixpath
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from enum import StrEnum
 
 import numpy as np
@@ -9,7 +9,14 @@ from msgspec import Struct
 
 from stamphunt.judge.files.content import ScriptContent, locate_pieces
 from stamphunt.judge.files.entries import FileAnswer, FileQuery, KnownBytes, QueryKind
-from stamphunt.judge.files.script import WRITE_STEPS, ZERO_STEP, ByteRun, Script, StepKind
+from stamphunt.judge.files.script import (
+    DIRECTORY,
+    WRITE_STEPS,
+    ZERO_STEP,
+    ByteRun,
+    Script,
+    StepKind,
+)
 
 
 class StepBounds(Struct, frozen=True, kw_only=True):
@@ -22,6 +29,7 @@ class StepBounds(Struct, frozen=True, kw_only=True):
     is_append_atomic: bool = False  # an append's size never shows before its bytes
     may_cache_names: bool = False  # a name may still lead to a file that was replaced
     is_listing_complete: bool = True
+    may_follow_lost_step: bool = False  # the script went on after a loss that it did not notice
 
 
 class ViolationKind(StrEnum):
@@ -29,12 +37,16 @@ class ViolationKind(StrEnum):
     PRESENT = "present"
     SIZE = "size"
     BYTES = "bytes"
+    DUPLICATE = "duplicate"  # in a listing
+    # The audit adds these two, which concern the replicas together.
+    DIVERGED = "diverged"
+    TOO_FEW_COPIES = "too_few_copies"
 
 
 class FileViolation(Struct, frozen=True):
     kind: ViolationKind
     name: str
-    start: int = 0  # of BYTES: from the first wrong byte to after the last one
+    start: int = 0  # of BYTES and DIVERGED: from the first wrong byte to after the last one
     end: int = 0
 
 
@@ -47,6 +59,8 @@ def judge_answer(
     if not answer.exists:
         is_legal = None in inodes or (bounds.may_cache_names and len(inodes) > 1)
         return None if is_legal else FileViolation(ViolationKind.ABSENT, query.name)
+    if bounds.may_follow_lost_step and len(set(inodes) - {None}) > 1:
+        return None  # after a lost replacement, later steps have changed the old file
     violation: FileViolation | None = FileViolation(ViolationKind.PRESENT, query.name)
     for inode in inodes:
         if inode is not None and violation is not None:
@@ -58,6 +72,22 @@ def list_inodes(script: Script, bounds: StepBounds, name: str) -> list[int | Non
     """Return what `name` may lead to, the oldest first. None means that it may be absent."""
     states = script.states[bounds.name_step : bounds.last_step + 1]
     return list(dict.fromkeys(state.inodes.get(name) for state in states))
+
+
+def find_lost_name(script: Script, bounds: StepBounds, found_names: Collection[str]) -> str | None:
+    """Return the synced name of a file that no step deletes, and that has none of its names.
+
+    A rename is atomic. But the loss of an unsynced step on a directory can take a file with it.
+    """
+    steps = script.steps[bounds.name_step : bounds.last_step]
+    if any(step.kind in (StepKind.MAKE_DIRECTORY, StepKind.REMOVE_DIRECTORY) for step in steps):
+        return None
+    states = script.states[bounds.name_step : bounds.last_step + 1]
+    for synced_name, inode in states[0].inodes.items():
+        names = [name for state in states for name in state.inodes if state.inodes[name] == inode]
+        if inode != DIRECTORY and len(names) == len(states) and set(names).isdisjoint(found_names):
+            return synced_name
+    return None
 
 
 def _judge_listing(
@@ -73,6 +103,8 @@ def _judge_listing(
             return FileViolation(ViolationKind.PRESENT, name)
         if name not in found and bounds.is_listing_complete:
             return FileViolation(ViolationKind.ABSENT, name)
+        if listed.count(posixpath.basename(name)) > 1 and bounds.is_listing_complete:
+            return FileViolation(ViolationKind.DUPLICATE, name)
     return None
 
 

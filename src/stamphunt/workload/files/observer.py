@@ -57,7 +57,7 @@ class FileObserver:
             return FileAnswer(exists=False)
         return ScriptContent(self._layout.run_id, script_id).encode_read(query.offset, data)
 
-    async def _locate_files(self, paths: list[str]) -> list[FileLocation]:
+    async def _locate_files(self, paths: list[str]) -> list[FileLocation | None]:
         try:
             return [await self._target.locate_file(path) for path in paths]
         except (OSError, MetadataUnavailableError) as error:
