@@ -20,6 +20,8 @@ _WRITE_AHEAD_LOG_SIZE = 32 * MIB  # per history node
 _STARTUP_SECONDS = 3.0
 _DISK_BYTES_PER_SECOND = 200 * MIB
 _UNTHROTTLED_BLOCK_WRITES_PER_SECOND = 20_000
+_STORE_BYTES_PER_FILE_STEP = 2000
+_HISTORY_BYTES_PER_FILE_STEP = 100
 
 
 class Estimates(Struct, kw_only=True):
@@ -47,6 +49,7 @@ def compute_estimates(scenario: Scenario, server_count: int, contract: Contract)
         + server_count
         + 2 * (scenario.checker.node_count + workload.host_count)
         + workload.client_count
+        + (workload.host_count if layout.script_shard_count else 0)
         + sum(node_counts.get(service.role, 1) for service in adapter.services)
     )
     block_writes, record_count = _estimate_load(scenario)
@@ -56,12 +59,15 @@ def compute_estimates(scenario: Scenario, server_count: int, contract: Contract)
     new_blocks = min(total_blocks - prefill_blocks, block_writes * (1 - workload.prefill_fraction))
     prefill_bytes = prefill_blocks * layout.block_size * contract.replica_count
     store_bytes = prefill_bytes + new_blocks * layout.block_size * contract.replica_count
+    file_steps = workload.files.steps_per_second * scenario.duration if workload.files else 0
+    store_bytes += file_steps * _STORE_BYTES_PER_FILE_STEP * contract.replica_count
     # The prefill writes, the final audit reads every replica, and the read-back reads one.
     disk_bytes = prefill_bytes + store_bytes * (1 + 1 / contract.replica_count)
     disk_seconds = disk_bytes / _DISK_BYTES_PER_SECOND
     heal_window = max([contract.heal_window, *(item.heal_window or 0 for item in scenario.faults)])
     fixed_seconds = _STARTUP_SECONDS + scenario.duration + heal_window
     history_bytes = record_count * RECORD_SIZE * _HISTORY_COPY_COUNT + index_bytes
+    history_bytes += file_steps * _HISTORY_BYTES_PER_FILE_STEP * _HISTORY_COPY_COUNT
     history_memory = min(index_bytes, _MAX_HISTORY_NODE_MEMORY * scenario.checker.node_count)
     return Estimates(
         process_count=process_count,
