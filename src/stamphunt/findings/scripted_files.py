@@ -133,16 +133,20 @@ def _list_sector_runs(
     """Sectors count from the start of the finding's block. Two runs may share a sector."""
     runs: list[SectorRun] = []
     block_start = start - start % layout.block_size
-    for first, last, piece in locate_pieces(illegal.query.offset, illegal.answer.pieces):
+    offset, pieces = illegal.query.offset, illegal.answer.pieces
+    for first, last, piece in locate_pieces(offset, pieces):
         first, last = max(first, start), min(last, end)
         if first >= last:
             continue
+        sector_start = first - first % SECTOR_SIZE  # the edge of a step may split the sector
+        sector = content.decode_range(offset, pieces, sector_start, sector_start + SECTOR_SIZE)
         run = SectorRun(first_sector=0, sector_count=1, state="corrupt")
         if isinstance(piece, KnownBytes):
             stamp = content.script_id.get_stamp(piece.step_number)
             run.state = "valid" if piece.step_number else "zeros"
             run.writer, run.sequence = stamp.writer or None, stamp.sequence or None
-        elif len(piece) == SECTOR_SIZE and (run := describe_sectors(piece)[0]).state == "valid":
+        elif len(sector) == SECTOR_SIZE and (found := describe_sectors(sector)[0]).state == "valid":
+            run = found
             run.state = "misdirected" if run.run_id == f"{layout.run_id:016x}" else "foreign"
             if run.file == layout.get_path(STAMP_FILE_INDEX):
                 run.file = "a scripted file"
@@ -150,7 +154,7 @@ def _list_sector_runs(
         run.sector_count = (last - 1) // SECTOR_SIZE - first // SECTOR_SIZE + 1
         if runs and runs[-1].state == run.state == "corrupt":
             runs[-1].sector_count = run.first_sector + run.sector_count - runs[-1].first_sector
-        else:
+        elif run not in runs[-1:]:
             runs.append(run)
     return runs
 
