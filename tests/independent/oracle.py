@@ -306,6 +306,33 @@ def find_illegal_reads(record):
     ]
 
 
+def _contradicts_other_read(writes, reads, stamp, begin):
+    """Two overlapping writes ended before `begin`, and a read shows that `stamp` was the first."""
+    ends = {item.stamp: item.end for item in writes if item.status == "OK" and item.end < begin}
+    return stamp in ends and any(
+        item.stamp != stamp and item.stamp in ends and ends[stamp] < item.begin for item in reads
+    )
+
+
+def find_unproven_findings(record, findings):
+    """Return the findings of old content that the true times do not prove. Checksums must be 0."""
+    writes, reads = group_writes(record), defaultdict(list)
+    for item in record.operations:
+        if not item.is_write:
+            reads[item.file, item.block].append(item)
+
+    def is_proven(finding):
+        key, stamp = (finding["file"], finding["block"]), finding["content"]
+        intervals = [(item.begin, item.end) for item in reads[key] if item.stamp == stamp]
+        return any(
+            not is_legal_content(writes[key], stamp, 0, begin, end)
+            or _contradicts_other_read(writes[key], reads[key], stamp, begin)
+            for begin, end in (intervals if finding["source"] == "read" else [(math.inf, math.inf)])
+        )
+
+    return [(item["block"], item["summary"]) for item in findings if not is_proven(item)]
+
+
 def find_wrong_stored_blocks(record, replica_roots, block_size):
     """Return each (file, block) that lacks three equal, legal copies, or zeros where legal."""
     writes = group_writes(record)

@@ -2,7 +2,6 @@
 
 import argparse
 import json
-import math
 import shutil
 from collections import namedtuple
 from pathlib import Path
@@ -38,17 +37,9 @@ def measure_window(directory, defect_options, settings):
         run.start_settings(merge_settings(SETTINGS | {"target": target}, settings))
         verdict = {0: "pass", 1: "fail"}.get(run.process.wait()) or run.log_path.read_text()
     record = load_calls(root)
-    stale_reads, writes = oracle.find_illegal_reads(record), oracle.group_writes(record)
-    stale_contents = {(item.file, item.block, item.stamp) for item in stale_reads}
-    reported, false_findings = set(), []
-    for finding in run.read_findings():
-        file, block, stamp = content = finding["file"], finding["block"], finding["content"]
-        reported.add(content)
-        is_wrong_at_rest = finding["source"] != "read" and not oracle.is_legal_content(
-            writes[file, block], stamp, 0, math.inf, math.inf
-        )
-        if content not in stale_contents and not is_wrong_at_rest:
-            false_findings.append((*content, finding["summary"]))
+    stale_reads, findings = oracle.find_illegal_reads(record), run.read_findings()
+    reported = {(item["file"], item["block"], item["content"]) for item in findings}
+    false_findings = oracle.find_unproven_findings(record, findings)
     missed = [item for item in stale_reads if (item.file, item.block, item.stamp) not in reported]
     return WindowResult(verdict, stale_reads, missed, false_findings)
 
