@@ -28,6 +28,7 @@ from stamphunt.targets.placement_client import LocatedExtent, PlacementUnavailab
 MAX_FAULT_RESTARTS = 10  # a server that keeps crashing must not postpone the verdict
 
 _TICK_SECONDS = 0.25
+_SAMPLE_BYTES = 1 << 20  # that are compared again after the read-back
 _LOCATION_LIFETIME_SECONDS = 1.0
 _UNKNOWN_LOCATION = LocatedExtent((), ExtentState.UNKNOWN)
 
@@ -126,7 +127,7 @@ class Part:
     async def run(self, get_heal_wait_deadline: Callable[[], float]) -> None:
         """Return once every sweep is complete, or was stopped after a proven loss."""
         tasks: dict[Sweep, asyncio.Task[None]] = {}
-        start_seconds = self._faults.get_time()
+        start_seconds, has_sampled = self._faults.get_time(), False
         async with asyncio.TaskGroup() as group:
             while True:
                 has_new_fault = (
@@ -147,10 +148,20 @@ class Part:
                     await asyncio.wait(
                         running, timeout=_TICK_SECONDS, return_when=asyncio.FIRST_COMPLETED
                     )
-                elif runnable == self._list_required_sweeps():
+                elif runnable != self._list_required_sweeps():
+                    await asyncio.sleep(_TICK_SECONDS)
+                elif self.replicas is None or has_sampled or not self._needs_sample():
                     return
                 else:
-                    await asyncio.sleep(_TICK_SECONDS)
+                    has_sampled = True
+                    end = self._scope.find_end(_SAMPLE_BYTES // self._spec.layout.block_size)
+                    self.replicas.cursors.open_addresses(self._scope.clip(0, end).get_addresses())
+                    del tasks[self.replicas]
+
+    def _needs_sample(self) -> bool:
+        """The read-back may have damaged a replica, such as by promoting it to another tier."""
+        has_read = any(sweep.has_started for sweep in self.read_backs)
+        return has_read and not self._environment.reporter.get_finding_count()
 
     def _list_required_sweeps(self) -> list[Sweep]:
         if self._services.unreadable.has_stopped_read_back:
