@@ -99,6 +99,17 @@ def test_stored_bytes_are_blamed_only_if_a_replica_holds_what_was_read(
     assert investigate_read(replicas, is_healing=is_healing, **fields).fault_location == location
 
 
+def test_write_that_overlaps_the_read_does_not_order_two_earlier_writes():
+    writes = [make_write(OLD, 1, 3), make_write(NEW, 2, 4), make_write(OTHER, 9, 15)]
+    assert "The two writes overlapped" in investigate_read([STALE] * 3, writes).summary
+
+
+def test_rollback_of_a_refused_write_is_not_called_a_loss():
+    finding = investigate_read([STALE] * 3, [WRITES[0], make_write(NEW, 3, 4, "refused")])
+    assert get_statement(finding) == ("stale_read", "unknown", True)
+    assert "The store refused the newer write" in finding.summary
+
+
 @pytest.mark.parametrize("block_count", [1, 6])
 def test_refused_multi_block_request_is_named(block_count):
     writes = [make_write(OLD, 5, 6, "refused", first_block=0, block_count=block_count), WRITES[1]]

@@ -99,14 +99,12 @@ def refine_finding(finding: Finding) -> None:
             explanation = f" The write that it returned {_WRITE_DEFECTS[kind]}."
     if kind == FindingKind.REVERTED_WRITE:
         finding.fault_location = "unknown"  # the earlier read may have been the wrong one
-    elif kind in (FindingKind.LOST_WRITE, FindingKind.STALE_READ) and _is_ordered_by_reads(finding):
+    elif kind in (FindingKind.LOST_WRITE, FindingKind.STALE_READ) and (
+        explanation := _explain_order_by_reads(finding)
+    ):
         if kind == FindingKind.LOST_WRITE:
             finding.kind, finding.may_be_lost = FindingKind.STALE_READ, True
             finding.fault_location = "unknown"
-        explanation = (
-            " The two writes overlapped, so only an earlier read shows their order, "
-            "and that read may have been the stale one."
-        )
     elif finding.may_be_lost:
         explanation = " The replicas do not show whether the newer content was stored."
     elif kind == FindingKind.REFUSED_WRITE_APPLIED:
@@ -201,6 +199,23 @@ def _was_correct_at_read(finding: Finding, replica: ReplicaEvidence) -> bool:
     return write.end < read.begin
 
 
+def _explain_order_by_reads(finding: Finding) -> str:
+    """Return a sentence if only an earlier read contradicts the found stamp."""
+    stamps = [make_stamp(stamp.writer, stamp.sequence) for stamp in finding.expected_stamps]
+    writes = [_find_write(finding.operations, stamp) for stamp in stamps]
+    if any(write and write.outcome == "refused" for write in writes):
+        return (
+            " The store refused the newer write, which is expected only because an earlier read "
+            "returned it."
+        )
+    if _is_ordered_by_reads(finding):
+        return (
+            " The two writes overlapped, so only an earlier read shows their order, "
+            "and that read may have been the stale one."
+        )
+    return ""
+
+
 def _is_ordered_by_reads(finding: Finding) -> bool:
     """Return whether no acknowledged write began after the write of the found stamp had ended."""
     write = _find_write(finding.operations, finding.content)
@@ -209,6 +224,8 @@ def _is_ordered_by_reads(finding: Finding) -> bool:
     ends = [write.fence, write.end if write.outcome == "acknowledged" else None]
     end = min((position for position in ends if position is not None), default=math.inf)
     others = [item for item in finding.operations if item.outcome == "acknowledged"]
+    if read := next(filter(finding.is_violating_read, finding.operations), None):
+        others = [item for item in others if item.end is not None and item.end < read.begin]
     begins = [item.begin for item in others if item is not write]
     return bool(begins) and max(begins) < end
 
