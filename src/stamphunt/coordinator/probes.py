@@ -2,7 +2,8 @@
 
 They follow the final audit, because an access can repair a replica. A probe writes a new stamp to
 the probe file. A replica set that holds no part of that file gets one of its blocks rewritten with
-its current content, which leaves the history valid whatever becomes of the write.
+its current content, which leaves the history valid whatever becomes of the write. So do a sample of
+the data files and the blocks of the latest failed writes, because a store can fail in part.
 """
 
 import asyncio
@@ -29,6 +30,7 @@ from stamphunt.transport.method import RpcError
 _RETRY_DELAY_SECONDS = 0.5
 _CALL_MARGIN_SECONDS = 5.0
 _CONCURRENT_PROBE_COUNT = 64
+_MAX_PROBED_FILE_COUNT = 256
 
 
 class _AccessError(Exception):
@@ -63,7 +65,12 @@ class ClosingProbes:
         self.completed_count = 0
         self.errors: dict[str, str] = {}  # the last one of each probe that is being retried
 
-    async def run(self, placement: Placement, lost_hosts: Collection[int]) -> ProbeEvidence:
+    async def run(
+        self,
+        placement: Placement,
+        lost_hosts: Collection[int],
+        failed_addresses: Collection[int] = (),
+    ) -> ProbeEvidence:
         """Retry failed requests until cancelled. A wrong reply is final."""
         spec, layout = self._spec, self._spec.layout
         route_count = load_adapter(spec.scenario.target.adapter).get_distinct_client_count(
@@ -84,11 +91,19 @@ class ClosingProbes:
         for client, (servers, address) in zip(itertools.cycle(clients), set_addresses.items()):
             names = ", ".join(map(self._get_server_name, servers))
             probes.append(self._run_probe(f"the replica set [{names}]", client, address))
+        file_indexes = range(0, layout.file_count, -(-layout.file_count // _MAX_PROBED_FILE_COUNT))
+        addresses = {*failed_addresses, *(make_address(index, 0) for index in file_indexes)}
+        for client, address in zip(itertools.cycle(clients), sorted(addresses)):
+            probes.append(self._rewrite_block(client, address))
         return ProbeEvidence(
             replica_set_count=len(set_addresses),
             route_count=len(clients),
             failures=[failure for failure in await gather_results(probes) if failure],
         )
+
+    async def _rewrite_block(self, client: int, address: int) -> str:
+        failure = await self._run_probe(self._describe_block(address), client, address)
+        return "" if self._spec.scenario.waivers else failure  # the block may have a waived finding
 
     async def _run_probe(self, subject: str, client: int, address: int) -> str:
         """Return a description of a wrong reply, or an empty string."""
