@@ -37,7 +37,8 @@ _ROW_TYPE = np.dtype(
         ("stamp", "i8"),
         ("begin", "f8"),
         ("end", "f8"),
-    ]
+    ],
+    align=True,
 )
 
 
@@ -53,7 +54,7 @@ class RacyClient:
         self._rows = np.asarray(
             np.memmap(f"{options.root}/{session_id}.calls", _ROW_TYPE, "w+", shape=_MAX_ROW_COUNT)
         )
-        self._ends, self._row_indexes = self._rows["end"], itertools.count()
+        self._ends, self._row_indexes = memoryview(self._rows["end"]), itertools.count()
         self._idle_descriptors = {}
 
     @contextlib.contextmanager
@@ -74,7 +75,9 @@ class RacyClient:
         for block, (stamp,) in enumerate(_STAMP.iter_unpack(data), offset // BLOCK_SIZE):
             indexes.append(next(self._row_indexes))
             self._rows[indexes[-1]] = path, block, is_write, stamp, begin, np.inf
-        self._ends[indexes] = time.monotonic()
+        end = time.monotonic()
+        for index in indexes:
+            self._ends[index] = end
         return len(data)
 
     def write(self, path, offset, data):
