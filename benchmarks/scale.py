@@ -93,6 +93,15 @@ def sample_processes():
     return samples
 
 
+def compute_cores(first_samples, last_samples):
+    """Return the busy cores by kind, between two results of `sample_processes`."""
+    cores = Counter()
+    for process in first_samples.keys() & last_samples.keys():
+        (_, start, before, _), (kind, end, after, _) = first_samples[process], last_samples[process]
+        cores[kind] += (after - before) / (end - start)
+    return cores
+
+
 def measure_private_memory(processes):
     """Return the largest private memory by kind, in MiB, of up to 12 processes of each kind."""
     sizes = {}
@@ -123,16 +132,11 @@ def observe_load(directory, run, duration):
     first_requests, first_processes = scrape_requests(endpoints), sample_processes()
     time.sleep(max(0, load_begin + duration * 2 / 3 - time.monotonic()))
     last_requests, last_processes = scrape_requests(endpoints), sample_processes()
-    rates, cores = Counter(), Counter()
+    rates = Counter()
     for name in first_requests.keys() & last_requests.keys():
         (start, before), (end, after) = first_requests[name], last_requests[name]
         rates.update({method: count / (end - start) for method, count in (after - before).items()})
-    for process in first_processes.keys() & last_processes.keys():
-        (_, start, before, _), (kind, end, after, _) = (
-            first_processes[process],
-            last_processes[process],
-        )
-        cores[kind] += (after - before) / (end - start)
+    cores = compute_cores(first_processes, last_processes)
     return {
         "seconds_until_load": round(load_begin - started_at, 1),
         "processes": len(last_processes),

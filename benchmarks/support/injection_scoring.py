@@ -23,6 +23,19 @@ from stamphunt.model.run import RunSpec
 from stamphunt.stamp.blocks import identify_bytes
 
 
+def list_reported_entries(findings, entries):
+    """An injection counts as reported only if a finding shows its exact bytes."""
+    digests = defaultdict(set)
+    for finding in findings:
+        digests[_get_block(finding)] |= _get_digests(finding)
+    return [entry for entry in entries if entry["sha256"] in digests[_get_block(entry)]]
+
+
+def list_false_findings(findings, entries):
+    injected_blocks = set(map(_get_block, entries))
+    return [item for item in findings if _get_block(item) not in injected_blocks]
+
+
 def score_run(directory):
     """Return counts, and under "errors" every false finding and every miss that is not allowed."""
     findings = read_json_lines(directory / "findings.jsonl")
@@ -32,17 +45,13 @@ def score_run(directory):
         subprocess.run(export, capture_output=True, check=True).stdout.splitlines()
     )
 
-    # An injection counts as reported only if a finding shows its exact bytes.
-    digests = defaultdict(set)
-    for finding in findings:
-        digests[_get_block(finding)] |= _get_digests(finding)
-    reported = [entry for entry in entries if entry["sha256"] in digests[_get_block(entry)]]
+    reported = list_reported_entries(findings, entries)
     replicas = _Replicas(directory)
     stored = [entry for entry in entries if _is_still_stored(entry, replicas, histories)]
     missed = [entry for entry in stored if entry not in reported]
 
     injected_blocks = set(map(_get_block, entries))
-    false_findings = [item for item in findings if _get_block(item) not in injected_blocks]
+    false_findings = list_false_findings(findings, entries)
     forbidden = [
         (block, value) for block, history in histories.items() for value in history.forbidden_values
     ]
