@@ -9,7 +9,7 @@ import logging
 import queue
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import Future
 from typing import NamedTuple, Protocol, TypeVar
 
@@ -145,8 +145,7 @@ class ThreadedSession:
         path, offset = self._layout.get_path(file_index), block * self._layout.block_size
         observation = None
         try:
-            with _record_times(request.on_complete, index):
-                observation = self._transfer_blocks(batch, index, path, offset)
+            observation = self._transfer_blocks(request, path, offset)
             if request.checks_file_size and observation is None:
                 observation = check_file_size(self._client, self._layout, path)
         except Exception as error:
@@ -160,9 +159,10 @@ class ThreadedSession:
             batch.file_observations[index] = observation
 
     def _transfer_blocks(
-        self, batch: IoBatch, index: int, path: str, offset: int
+        self, request: _QueuedRequest, path: str, offset: int
     ) -> FileObservation | None:
-        """Set the statuses of request `index`, also if the client raises an exception."""
+        """Set the request's statuses and times, also if the client raises an exception."""
+        batch, index = request.batch, request.request_index
         block_size = self._layout.block_size
         first, end = batch.offsets[index : index + 2].tolist()
         data = batch.buffer[first * block_size : end * block_size].data
@@ -170,9 +170,17 @@ class ThreadedSession:
         transfer = self._client.write if batch.is_write[index] else self._client.read_into
         position = max_position = byte_count = 0  # bytes
         repeated_position = -1
+        issued_at = completed_at = 0
         try:
             while position < len(data):
-                if (byte_count := transfer(path, offset + position, data[position:])) <= 0:
+                remainder = data[position:]
+                # A race in the microseconds between a timestamp and the call cannot be proven.
+                issued_at = issued_at or time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+                try:
+                    byte_count = transfer(path, offset + position, remainder)
+                finally:
+                    completed_at = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+                if byte_count <= 0:
                     break
                 position += byte_count
                 max_position = max(max_position, position)
@@ -187,17 +195,8 @@ class ThreadedSession:
             return None
         finally:
             statuses[: position // block_size] = BlockStatus.OK
+            if isinstance(times := request.on_complete, TimedCompletion):
+                times.issued_at[index], times.completed_at[index] = issued_at, completed_at
         if byte_count == 0 and not batch.is_write[index]:
             return FileObservation(FileObservationKind.END_OF_FILE, offset + position)
         return None
-
-
-@contextlib.contextmanager
-def _record_times(on_complete: Callable[[Int64Array], None], index: int) -> Iterator[None]:
-    if isinstance(on_complete, TimedCompletion):
-        on_complete.issued_at[index] = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
-    try:
-        yield
-    finally:
-        if isinstance(on_complete, TimedCompletion):
-            on_complete.completed_at[index] = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
