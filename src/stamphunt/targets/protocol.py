@@ -248,12 +248,12 @@ class Target(ABC):
         """Like `open_session`, for scripted files. Required with `get_file_operations`."""
         raise NotImplementedError(f"{type(self).__name__} has no open_file_session")
 
-    async def locate_file(self, path: str) -> FileLocation:
+    async def locate_file(self, path: str) -> FileLocation | None:
         """Return the servers that hold a scripted file, or would hold it. Runs on a client host.
 
-        Without servers, the file is only read back. Raise OSError if the query fails.
+        With None, the file is only read back. Raise OSError if the query fails.
         """
-        return FileLocation()
+        return None
 
     @classmethod
     def read_injections(cls, machine_directory: Path) -> bytes:
