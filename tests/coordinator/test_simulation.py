@@ -59,8 +59,9 @@ def test_simulation_fails_if_the_drain_is_not_awaited(baselines):
         for site in baseline.site_counts
         if (site.step, site.operation) == ("LOAD", "agent.get_report")
     ]
-    fault = Fault(site, baseline.site_counts[site] - 1, "journal_outage", seconds=40)
-    plans = [baseline.plan._replace(faults=(fault,))]
+    last = baseline.site_counts[site]
+    faults = [Fault(site, last - offset, "journal_outage") for offset in (2, 3)]
+    plans = [baseline.plan._replace(faults=(fault,)) for fault in faults]
     assert_fix_is_needed(plans, removed_fixes.discard_drain_result, "the defect was missed")
 
 
@@ -68,7 +69,9 @@ def test_simulation_fails_if_a_judge_is_used_after_a_failed_scan(baselines):
     sites = baselines[0].site_counts
     scan = next(site for site in sites if "flush_blocks < scan_addresses" in site.operation)
     later = next(site for site in sites if site.step == "DRAIN")
-    faults = Fault(scan, 1, "io_error"), Fault(later, 1, "crash_machine")
+    # A later write can hide the loss of a block, so several scans fail.
+    errors = [Fault(scan, occurrence, "io_error") for occurrence in range(1, sites[scan] + 1)]
+    faults = *errors, Fault(later, 1, "crash_machine")
     plans = [baselines[0].plan._replace(faults=faults)]
     assert_fix_is_needed(plans, removed_fixes.keep_judge_after_failure, "a false finding")
 

@@ -78,7 +78,8 @@ class SimulatedMachine:
             fabric, CURRENT_PROCESS.get(), on_request
         )
         Metrics.start_server = lambda *_: None
-        StallProbe.watch_scheduler = StallProbe.watch_disk = lambda *_, **__: None
+        for name in [name for name in vars(StallProbe) if name.startswith("watch_")]:
+            setattr(StallProbe, name, lambda *_, **__: None)  # each starts a real thread
         exit_for_real = os._exit
 
         def exit_process(exit_code):
@@ -139,3 +140,8 @@ class SimulatedMachine:
         if process := self.processes.get(name):
             process.is_paused = True
             self._loop.call_later(seconds, process.resume, context=contextvars.Context())
+
+    def hang_and_kill_process(self, name, seconds):
+        """Unlike after a pause, the requests that arrive meanwhile are lost."""
+        self.pause_process(name, seconds + 1)
+        self._loop.call_later(seconds, self.kill_process, name, context=contextvars.Context())

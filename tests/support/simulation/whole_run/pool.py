@@ -1,20 +1,26 @@
 """Runs plans in processes of their own, which are forked from one that has the kernels loaded."""
 
+import faulthandler
 import gc
 import logging
-import multiprocessing
+import multiprocessing.connection
 import os
 import pickle
+import shutil
+import signal
 import subprocess
 import sys
 import tempfile
 import warnings
+from collections import Counter, deque
 from pathlib import Path
 
 from stamphunt.deployment.warmup import load_all_kernels
 from tests.support.namespaces import REPOSITORY
 from tests.support.simulation.loop import CURRENT_PROCESS
-from tests.support.simulation.whole_run.run import SimulatedRun
+from tests.support.simulation.whole_run.run import SimulatedRun, SimulationResult
+
+_MAX_REAL_SECONDS = 400
 
 
 def run_plans(plans, removed_fix=None, process_count=1, log_path=None):
@@ -26,9 +32,37 @@ def run_plans(plans, removed_fix=None, process_count=1, log_path=None):
     return pickle.loads(reply)
 
 
-def _run_plan(plan):
-    with tempfile.TemporaryDirectory(prefix="stamphunt-") as directory:
-        return SimulatedRun(plan, Path(directory)).run()
+def _run_plan(plan, directory):
+    faulthandler.enable()
+    signal.alarm(_MAX_REAL_SECONDS)
+    (directory / "run").mkdir()
+    result = SimulatedRun(plan, directory / "run").run()
+    (directory / "result").write_bytes(pickle.dumps(result))
+
+
+def _run_in_children(plans, process_count):
+    """A child that dies, as from a segmentation fault, violates the invariant."""
+    results, waiting, running = {}, deque(enumerate(plans)), {}
+    while waiting or running:
+        while waiting and len(running) < process_count:
+            index, plan = waiting.popleft()
+            directory = Path(tempfile.mkdtemp(prefix="stamphunt-"))
+            child = multiprocessing.get_context("fork").Process(
+                target=_run_plan, args=(plan, directory)
+            )
+            child.start()
+            running[child.sentinel] = index, child, directory
+        for sentinel in multiprocessing.connection.wait(list(running)):
+            index, child, directory = running.pop(sentinel)
+            child.join()
+            if child.exitcode:
+                violation = f"the process ended with exit code {child.exitcode}"
+                results[index] = SimulationResult(plans[index], violation, "", [], [], Counter(), 0)
+            else:
+                results[index] = pickle.loads((directory / "result").read_bytes())
+            child.close()
+            shutil.rmtree(directory)
+    return [results[index] for index in range(len(plans))]
 
 
 def _name_process(record):
@@ -48,8 +82,7 @@ def _serve_request():
     gc.disable()  # a finalizer would run at a moment that the seed does not fix
     if removed_fix:
         removed_fix()
-    with multiprocessing.get_context("fork").Pool(process_count, maxtasksperchild=1) as pool:
-        pickle.dump(pool.map(_run_plan, plans, chunksize=1), sys.stdout.buffer)
+    pickle.dump(_run_in_children(plans, process_count), sys.stdout.buffer)
 
 
 if __name__ == "__main__":

@@ -33,6 +33,8 @@ SCENARIO = {
     "disk_faults": "emulated",
     "target": {"adapter": "simulated"},
     "checker": {"shard_count": 2, "region_size": "64KiB", "checkpoint_interval": "1s"},
+    # Relays learn of a move late, and so take a few of its errors for errors outside faults.
+    "verdict": {"max_error_fraction": 0.1},
     "audit": {"interval": "0.4s"},
     "workload": {
         "client_count": 2,
@@ -201,7 +203,7 @@ class SimulatedRun:
             case "corrupt_read", "LOAD", False:
                 enable_defect("corrupt_read", self._random.uniform(0, LOAD_SECONDS))
             case "corrupt_last_read", "LOAD", False:
-                enable_defect("corrupt_read", LOAD_SECONDS - self._random.uniform(0, 0.3))
+                enable_defect("corrupt_read", LOAD_SECONDS - 0.4)
             case "flipped_bit", "CLOSE_WRITERS", False:
                 self._store.flip_stored_bit()
             case "read_only", "CLOSE_WRITERS", False:
@@ -252,7 +254,7 @@ class SimulatedRun:
                     machine.kill_process(name)
             case "journal_outage":
                 for index in self._random.sample(range(3), 2):
-                    machine.pause_process(f"journal-{index}", fault.seconds)
+                    machine.hang_and_kill_process(f"journal-{index}", fault.seconds)
             case "judge_outage":
                 for index in range(3):
                     machine.pause_process(f"judge-{index}", fault.seconds)
