@@ -81,6 +81,7 @@ SHORTFALLS = {
         "faults", planned_count=9999, carried_out_count=6318
     ),
     "no effect": change_part("faults", effective_count=0),
+    "counts as tested": change_part("faults", effective_count=0, unobserved_count=1),
     "the hook failed": change_part("faults", errors=["the hook failed"]),
     "max_stall_fraction": change_part("faults", stall_seconds=21.0),
     "only 10,000 of 60,000": change_part("history", operations_without_outcome=50_000),

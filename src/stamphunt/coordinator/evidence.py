@@ -91,7 +91,12 @@ class EvidenceCollector:
         state, now = self._machine.state, self._components.timeline.get_time()
         # The other phases have no planned length, so their faults count once they were started.
         load_seconds = state.get_seconds_between("load", "drain", now)
-        return self._components.injector.get_evidence({"load": load_seconds})
+        history = self._history or HistoryEvidence()
+        limit = self._components.context.spec.scenario.verdict.max_lost_outcome_fraction
+        return self._components.injector.get_evidence(
+            {"load": load_seconds},
+            history.operations_without_outcome > limit * history.outcomes.write_count,
+        )
 
     def _describe_history_gaps(self) -> list[str]:
         shards = sorted(self._components.watchdog.lost_shards)

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable
 
 from msgspec import msgpack, structs
 
@@ -42,7 +41,7 @@ _SHARED_STATUS_INTERVAL_SECONDS = 2.0
 _SHARED_VERDICT_TIMEOUT_SECONDS = 10.0
 _MIN_SHOWN_WAIT_SECONDS = 3.0
 _MAX_LISTED_ITEMS = 50  # of each list in a status before the verdict, and in etcd
-# Work whose cost grows with the run is followed by a pause this many times as long.
+# Writing the findings is followed by a pause this many times as long.
 _PAUSE_FACTOR = 50
 
 
@@ -61,8 +60,8 @@ class Publisher:
         self._evidence = evidence
         self._files = files
         self._template = create_verdict(self._spec)
-        self._fault_evidence: FaultEvidence | None = None
-        self._written_groups: list[FindingGroup] = []
+        self._effective_fault_ids: set[str] = set()
+        self._timeline_revision = 0
         self._status = self._template
         self._is_final = asyncio.Event()
         self.prefill_fraction = 0.0
@@ -84,8 +83,7 @@ class Publisher:
             return
         self._files.reserve_space()
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._repeat_work(self._write_new_findings))
-            group.create_task(self._repeat_work(self._update_fault_evidence))
+            group.create_task(self._write_new_findings())
             group.create_task(self._share_statuses())
             while not self._is_final.is_set():
                 self.write_status()
@@ -98,7 +96,7 @@ class Publisher:
         timeline = self._components.timeline
         events = [*timeline.get_events()[-_MAX_LISTED_ITEMS:], *timeline.get_open_events()]
         events = list({event.id: event for event in events}.values())
-        evidence = self._evidence.build_evidence(self._fault_evidence)
+        evidence = self._evidence.build_evidence(self._count_faults())
         self._status = _shorten_lists(self._build_verdict(evidence, events))
         self._files.write_status(self._status)
 
@@ -146,21 +144,26 @@ class Publisher:
             with contextlib.suppress(OSError):  # the verdict does not need them
                 replace_file(self._files.directory / name, data)
 
-    async def _repeat_work(self, work: Callable[[], None]) -> None:
+    async def _write_new_findings(self) -> None:
+        written_groups: list[FindingGroup] = []
         while not self._is_final.is_set():
             start = time.monotonic()
-            work()
+            if (groups := self._ledger.get_groups()) != written_groups:
+                with contextlib.suppress(OSError):
+                    self._ledger.write_jsonl(self._files.directory / FINDINGS_FILE)
+                    written_groups = groups
             pause_seconds = _PAUSE_FACTOR * (time.monotonic() - start)
             await asyncio.sleep(max(_STATUS_INTERVAL_SECONDS, pause_seconds))
 
-    def _write_new_findings(self) -> None:
-        if (groups := self._ledger.get_groups()) != self._written_groups:
-            with contextlib.suppress(OSError):
-                self._ledger.write_jsonl(self._files.directory / FINDINGS_FILE)
-                self._written_groups = groups
-
-    def _update_fault_evidence(self) -> None:
-        self._fault_evidence = self._evidence.build_fault_evidence()
+    def _count_faults(self) -> FaultEvidence | None:
+        """Return what a status shows of the faults, from the events that have changed."""
+        if self._machine.job == "verify":
+            return None
+        health = self._components.timeline.health
+        changes = health.list_changes(self._timeline_revision)
+        self._timeline_revision = health.revision
+        self._effective_fault_ids.update(e.id for e in changes if e.confirmed and e.block_writes)
+        return FaultEvidence(effective_count=len(self._effective_fault_ids))
 
     async def _share_statuses(self) -> None:
         while not self._is_final.is_set():

@@ -2,8 +2,6 @@
 
 from msgspec import Struct, field
 
-from stamphunt.metadata.store import MetadataStore
-from stamphunt.metadata.stored_value import StoredValue
 from stamphunt.model.evidence import DrainEvidence
 from stamphunt.model.verdict import RunPhase
 
@@ -26,11 +24,3 @@ class CoordinatorState(Struct, kw_only=True):
         """Return the time from the begin of `first` to the begin of `last`, or to `now`."""
         begins = self.phase_begin_seconds
         return round(max(0.0, begins.get(last, now) - begins.get(first, now)), 3)
-
-
-async def load_state(metadata: MetadataStore) -> CoordinatorState:
-    return await StoredValue(metadata, STATE_KEY, CoordinatorState).load_value()
-
-
-async def save_state(metadata: MetadataStore, state: CoordinatorState) -> None:
-    await StoredValue(metadata, STATE_KEY, CoordinatorState).save_value(state)

@@ -115,7 +115,12 @@ def _list_fault_shortfalls(
             f"only {faults.carried_out_count:,} of {faults.planned_count:,} planned faults were "
             f"carried out, which is below verdict.min_fault_fraction = {limits.min_fault_fraction}"
         )
-    if faults.expects_effect and not faults.effective_count:
+    if faults.unobserved_count and not faults.effective_count:
+        yield (
+            f"none of the {faults.unobserved_count:,} server fault(s) counts as tested, because a "
+            "client host lost its last outcomes at the same time"
+        )
+    elif faults.expects_effect and not faults.effective_count:
         yield (
             "the faults had no effect: none was confirmed at a server while its replica sets "
             "were being written"
