@@ -19,6 +19,9 @@ from stamphunt.audit.worker.sources import SourceGroup, SourcePlan
 from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.content import MISSING, UNREADABLE, ZEROS
 
+_MAX_CONFIRMATION_COUNT = 32
+_MAX_CONFIRMATION_SECONDS = 3.0
+
 
 @dataclass(frozen=True)
 class UndecidedBlocks:
@@ -185,19 +188,26 @@ class Comparator:
     async def _select_possibly_moved(
         self, extent_map: ExtentMap, found: Observation, is_wrong: BoolArray
     ) -> BoolArray:
-        """Query the placement, read the blocks once more, and mark those that have changed.
+        """Query the placement and read the blocks in turn, and mark those that have changed.
 
-        `extent_map` may be old. Without a version, an extent that moved away and back since then
-        looks unchanged, so only a read between two consecutive queries is evidence.
+        Without a version, an extent that moved away and back looks unchanged. To be missed, it
+        would have to be away during every one of these reads, and back for every query.
         """
         environment = self._environment
-        current = await environment.locator.query_locations(extent_map.units)
-        group = SourceGroup(environment.context, environment.plan_sources(extent_map))
-        contents = (await group.read_blocks(found.addresses)).contents
-        is_same = (contents == found.contents) | ((contents == MISSING) & (found.contents == ZEROS))
         indexes = extent_map.units.get_member_indexes(found.addresses)
-        has_changed: BoolArray = np.logical_or.reduce(is_wrong & ~is_same)
-        return has_changed | ~extent_map.mark_unchanged(current)[indexes]
+        has_changed = np.zeros(len(found.addresses), np.bool_)
+        deadline = self._faults.get_time() + _MAX_CONFIRMATION_SECONDS
+        for _ in range(_MAX_CONFIRMATION_COUNT):
+            current = await environment.locator.query_locations(extent_map.units)
+            has_changed |= ~extent_map.mark_unchanged(current)[indexes]
+            group = SourceGroup(environment.context, environment.plan_sources(extent_map))
+            contents = (await group.read_blocks(found.addresses)).contents
+            is_same = contents == found.contents
+            is_same |= (contents == MISSING) & (found.contents == ZEROS)
+            has_changed |= np.logical_or.reduce(is_wrong & ~is_same)
+            if has_changed.all() or self._faults.get_time() > deadline:
+                break
+        return has_changed
 
     async def confirm_copies(
         self, extent_map: ExtentMap, generation_seconds: float, start_seconds: float
