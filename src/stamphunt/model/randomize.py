@@ -20,11 +20,14 @@ def draw_choices(table: Table, groups: Sequence[ChoiceGroup], seed: int) -> Tabl
     """Return `table` with one choice of each group applied.
 
     Each run of `len(choices)` seeds, counted from seed 1, uses every choice once, in a random
-    order. Independent draws would leave some choices out of a short campaign.
+    order. Independent draws would leave some choices out of a short campaign. Seed 1, the default,
+    has the first choice of every group.
     """
     for index, group in enumerate(groups):
         cycle, position = divmod(seed - 1, len(group.choices))
         order = random.Random(f"{index}/{cycle}").sample(group.choices, len(group.choices))
+        if not cycle:
+            order.insert(0, order.pop(order.index(group.choices[0])))
         table = merge_tables(table, order[position])
     return table
 
