@@ -168,7 +168,10 @@ class RecordedRun(Run):
         assert_empty(oracle.find_reused_stamps(record, history))
         assert_empty(oracle.find_false_outcomes(record, history))
         assert_empty(oracle.find_order_contradictions(record, history))
-        assert_empty(oracle.find_missing_outcomes(record, history))
+        judged_count = self.verdict["counts"]["block_reads_judged"]
+        reads = [item for item in record.list_client_operations() if not item.is_write]
+        assert judged_count <= sum(item.status == "OK" for item in reads)
+        assert_empty(oracle.find_missing_outcomes(record, history, judged_count))
         if self.store:
             received = self.store.received_writes
             assert_empty(oracle.find_unjournaled_store_writes(received, record, history))

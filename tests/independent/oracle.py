@@ -164,11 +164,12 @@ def get_last_callbacks(record):
     return last_callbacks
 
 
-def find_missing_outcomes(record, history):
+def find_missing_outcomes(record, history, judged_read_count=0):
     """Every reply is in the history, also one that came after its timeout.
 
     A killed client may lack the replies of its last callback. If its spool was destroyed too, it
     lacks only its last replies per file: one file is in one shard, which keeps a client's order.
+    The export omits the reads of the slow path, so `judged_read_count` has to account for them.
     """
     events = index_events(history)
     operations = record.list_client_operations()
@@ -197,6 +198,10 @@ def find_missing_outcomes(record, history):
             return 0 < item.callback < last_journaled_callbacks[item.writer, item.file]
         return 0 < item.callback < last_callbacks[item.writer]
 
+    returned_count = sum(not item.is_write and item.status == "OK" for item in operations)
+    missing_reads = [item for item in missing if not item.is_write and item.status == "OK"]
+    if judged_read_count >= returned_count - sum(not is_required(item) for item in missing_reads):
+        missing = [item for item in missing if item.is_write]
     return [
         f"the outcome of {item} is missing; the history has {list(events.get(item.key, {}))}"
         for item in filter(is_required, missing)

@@ -57,7 +57,10 @@ def main():
         verdict, *lists = measure_window(directory, defect_options, options.settings)
         counts = dict(zip(WindowResult._fields[1:], map(len, lists), strict=True))
         print(f"{options.defect} window_ms={window_ms}: {verdict}, {counts}", flush=True)
-        shutil.rmtree(directory)
+        if counts["false_findings"]:
+            print(f"kept {directory}: {lists[-1][:3]}", flush=True)
+        else:
+            shutil.rmtree(directory)
 
 
 if __name__ == "__main__":
