@@ -5,7 +5,7 @@ import contextlib
 import math
 import secrets
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Awaitable, Callable
 
 from msgspec import structs
@@ -41,6 +41,7 @@ from stamphunt.workload.samples import SampleInterval
 from stamphunt.workload.statistics import add_packed_histogram
 
 _TICK_SECONDS = 0.02
+_MAX_FAILED_ADDRESS_COUNT = 256
 _REFRESH_INTERVAL_SECONDS = 0.2  # of the control, while the timeline does not change
 _MAX_SYNC_GAP_SECONDS = 2 * SYNC_INTERVAL_SECONDS
 _STATUS_POLL_SECONDS = 0.05  # while waiting for the relays
@@ -81,6 +82,7 @@ class LoadController:
         self._fault_block_writes = Counter({e.id: e.block_writes for e in faults.get_events()})
         # Blocks whose replica set and host had neither a fault nor an open heal window.
         self.outcomes_outside_faults = OutcomeCounts()
+        self.failed_write_addresses: deque[int] = deque(maxlen=_MAX_FAILED_ADDRESS_COUNT)
         self.journal_wait_histogram = create_histogram()
         self.journal_wait_max_seconds = 0.0
         self._refresh_control()
@@ -232,6 +234,7 @@ class LoadController:
             self._uninformed_report_counts[host_index] -= 1
         elif host_index not in self._control.faults.excused_hosts:
             self.outcomes_outside_faults += counts.outcomes_outside_faults
+        self.failed_write_addresses += counts.failed_write_addresses
         wait_seconds = counts.longest_journal_wait_seconds
         self.journal_wait_max_seconds = max(self.journal_wait_max_seconds, wait_seconds)
         add_packed_histogram(self.journal_wait_histogram, counts.journal_waits)

@@ -100,6 +100,7 @@ class LoadCounts(Struct, kw_only=True):
     write_latencies: Int64Array
     journal_waits: Int64Array
     fault_block_writes: dict[str, int]
+    failed_write_addresses: list[int]  # the latest few
 
 
 class HostStatus(Struct, kw_only=True):

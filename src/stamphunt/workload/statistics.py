@@ -1,6 +1,6 @@
 """A relay's load statistics, counted from its clients' events."""
 
-from collections import Counter
+from collections import Counter, deque
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,6 +16,7 @@ from stamphunt.workload.requests import SECOND
 from stamphunt.workload.spool.layout import EventArray
 
 _KIND_COUNT = RecordKind.READ_LATE + 1
+_MAX_FAILED_ADDRESS_COUNT = 4  # per report
 _INTERVAL_DTYPE = np.dtype([("begin", "<f8"), ("end", "<f8"), ("block_writes", "<i8")])
 
 _compute_unit = subroutine(compute_unit)
@@ -53,6 +54,7 @@ class RelayStatistics:
         self._write_latencies = create_histogram()
         self._journal_waits = create_histogram()
         self._fault_block_writes: Counter[str] = Counter()
+        self._failed_write_addresses: deque[int] = deque(maxlen=_MAX_FAILED_ADDRESS_COUNT)
 
     def set_faults(self, faults: FaultState, placement: Placement, run_origin: float) -> None:
         """`run_origin` is the time on this host's clock at which the run seconds were 0."""
@@ -73,7 +75,7 @@ class RelayStatistics:
     def add_events(self, events: EventArray, now: float) -> None:
         """`events` are all those since the previous call, up to `now`."""
         self._counted_until = now
-        _count_events(
+        failed_address = _count_events(
             events,
             self._placement.unit_blocks,
             self._placement.units_per_file,
@@ -85,6 +87,8 @@ class RelayStatistics:
             self._unexcused_blocks,
             self._write_latencies,
         )
+        if failed_address >= 0:
+            self._failed_write_addresses.append(failed_address)
 
     def add_journal_wait(self, seconds: float) -> None:
         self._journal_waits[get_bucket(seconds)] += 1
@@ -115,6 +119,7 @@ class RelayStatistics:
             write_latencies=pack_histogram(self._write_latencies),
             journal_waits=pack_histogram(self._journal_waits),
             fault_block_writes=dict(self._fault_block_writes),
+            failed_write_addresses=list(self._failed_write_addresses),
         )
         self._start_interval()
         return counts
@@ -139,9 +144,13 @@ def _count_events(
     kind_blocks: Int64Array,
     unexcused_blocks: Int64Array,
     latencies: Int64Array,
-) -> None:
+) -> int:
+    """Return the address of the last write that was not acknowledged, or -1."""
+    failed_address = -1
     for event in events:
         kind = event["kind"]
+        if kind == RecordKind.WRITE_UNKNOWN.value or kind == RecordKind.WRITE_REFUSED.value:
+            failed_address = event["address"]
         if kind == RecordKind.WRITE_ACKNOWLEDGED.value:
             seconds = (event["completed_at"] - event["scheduled_at"]) / SECOND
             latencies[_get_bucket(seconds)] += event["count"]
@@ -165,3 +174,4 @@ def _count_events(
                     )
         if not has_excuse:
             unexcused_blocks[kind] += event["count"]
+    return failed_address
