@@ -75,7 +75,9 @@ class Load:
     async def append_batches(self, batches, writes_per_second=None):
         due_at, samples = time.monotonic(), []
         for batch in batches:
-            samples += await asyncio.gather(*map(self._append_records, self._cluster.indexes, batch))
+            samples += await asyncio.gather(
+                *map(self._append_records, self._cluster.indexes, batch)
+            )
             if writes_per_second:
                 due_at += len(batch) * BATCH_WINDOWS * WINDOW_WRITES / writes_per_second
                 await asyncio.sleep(due_at - time.monotonic())

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import statistics
 from collections import deque
 from typing import NamedTuple
 
@@ -19,7 +20,7 @@ _MAX_TIMEOUT_SECONDS = 3.2
 _RETRY_SECONDS = 0.05
 _FORWARDING_SECONDS = 5.0  # for which a node that did not answer is reached through another one
 _RECENT_ROUND_TRIPS = 16
-_SLOW_ROUND_TRIP_FACTOR = 1.3  # of the shortest recent one
+_SLOW_ROUND_TRIP_FACTOR = 1.2  # of the recent median
 
 
 class Exchange(NamedTuple):
@@ -81,7 +82,7 @@ class ClockClient:
         self, node: int, timeout: float, max_sample_count: int
     ) -> Exchange:
         name = ProcessKind.JUDGE.get_name(node)
-        limit = _SLOW_ROUND_TRIP_FACTOR * min(self._round_trips, default=0)
+        limit = _SLOW_ROUND_TRIP_FACTOR * statistics.median(self._round_trips or [0])
         samples = [await self._read_sample(name, timeout)]
         while samples[-1][0].round_trip > limit and len(samples) < max_sample_count:
             samples.append(await self._read_sample(name, timeout))

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import secrets
 import time
 from pathlib import Path
@@ -25,6 +26,9 @@ logger = logging.getLogger(__name__)
 STATE_FILE = "clock"
 _MAX_EXCHANGE_INTERVAL_SECONDS = 0.4
 _TIME_FIELDS = "issued_at", "completed_at"
+_ONLY_CLOCK_INTERVAL_SECONDS = 10.0
+_STAGGER_SECONDS = 0.0007
+_STAGGER_SLOTS = 256
 _MAX_SAMPLE_COUNT = 4
 _SAVED_EXCHANGES = 64  # for the records that a restarted relay finds in the spools
 
@@ -47,7 +51,10 @@ class BatchEncoder:
         self._clock = create_machine_clock(context, "client")
         self._client = ClockClient(context, self._clock)
         self._exchange_lock = asyncio.Lock()
-        self._exchanged_at = -_MAX_EXCHANGE_INTERVAL_SECONDS
+        # With one clock, any exchange converts all times exactly.
+        self._min_save_interval = _ONLY_CLOCK_INTERVAL_SECONDS if self._clock.is_only_clock else 0.0
+        self._max_exchange_interval = max(self._min_save_interval, _MAX_EXCHANGE_INTERVAL_SECONDS)
+        self._exchanged_at = self._saved_at = -math.inf
         self._exchange_began_at = 0  # the raw time before the last exchange
         self._is_synchronized = asyncio.Event()
         state = None
@@ -68,7 +75,7 @@ class BatchEncoder:
         """Keep exchanging timestamps while `encode_records` is not being called."""
         loop = asyncio.get_running_loop()
         while True:
-            remaining = self._exchanged_at + _MAX_EXCHANGE_INTERVAL_SECONDS - loop.time()
+            remaining = self._exchanged_at + self._max_exchange_interval - loop.time()
             await (asyncio.sleep(remaining + 0.01) if remaining > 0 else self._add_exchange())
 
     async def wait_until_synchronized(self) -> None:
@@ -107,12 +114,17 @@ class BatchEncoder:
 
     async def _add_exchange(self) -> None:
         async with self._exchange_lock:
+            if not self._clock.is_only_clock:
+                # Hosts start and get confirmations together, and would queue at the reference.
+                await asyncio.sleep(self._context.index % _STAGGER_SLOTS * _STAGGER_SECONDS)
             began_at = machine_clock.read_raw_time()
             exchange = await self._client.exchange_timestamps(_MAX_SAMPLE_COUNT)
             self._timeline.add_exchange(exchange)
             self._exchange_began_at = began_at
             self._exchanged_at = asyncio.get_running_loop().time()
-            self._save_state()
+            if self._exchanged_at >= self._saved_at + self._min_save_interval:
+                self._saved_at = self._exchanged_at
+                self._save_state()
             self._is_synchronized.set()
 
     def _start_timeline(self, spool_id: int, exchanges: list[Exchange]) -> None:
