@@ -5,12 +5,12 @@ import logging
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
-from typing import Any
 
 import numpy as np
 
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge import protocol
+from stamphunt.judge.connection import PING_TIMEOUT_SECONDS, JudgeConnection
 from stamphunt.judge.ordering.clock_client import ClockClient
 from stamphunt.judge.ordering.machine_clock import NO_CLOCK
 from stamphunt.judge.protocol import JudgeUnavailableError, ShardStatus, WatermarkPendingError
@@ -40,8 +40,6 @@ __all__ = ["HistoryClient", "ShardStatus"]
 logger = logging.getLogger(__name__)
 
 QUERY_TIMEOUT_SECONDS = 30.0
-_PING_INTERVAL_SECONDS = 0.5
-_PING_TIMEOUT_SECONDS = 2.0
 _MAX_TIMEOUT_FACTOR = 16
 _MAX_RETRY_SECONDS = 0.5
 _RETURN_INTERVAL_SECONDS = 5.0
@@ -57,6 +55,10 @@ class HistoryClient:
         self._clock = ClockClient(context, NO_CLOCK)
         self._layout = context.spec.layout
         self._node_count = context.spec.scenario.checker.node_count
+        self._judges = [
+            JudgeConnection(context.network, ProcessKind.JUDGE.get_name(node))
+            for node in range(self._node_count)
+        ]
         self._shards = range(self._layout.shard_count)
         self._nodes = [shard % self._node_count for shard in self._shards]
         self._positions = [0 for _ in self._shards]
@@ -83,9 +85,7 @@ class HistoryClient:
         while True:
             node = self._nodes[shard]
             try:
-                return await self._call_judge(
-                    ProcessKind.JUDGE.get_name(node), method, request, timeout, factor
-                )
+                return await self._judges[node].call(method, request, timeout, factor)
             except WatermarkPendingError:
                 continue
             except RpcError as error:
@@ -180,36 +180,6 @@ class HistoryClient:
                     ProcessKind.JUDGE.get_name(node),
                     protocol.GET_STATUS,
                     request,
-                    _PING_TIMEOUT_SECONDS,
+                    PING_TIMEOUT_SECONDS,
                 )
                 self._nodes[shard] = node
-
-    async def _call_judge(
-        self,
-        name: str,
-        method: Method[Request, Response],
-        request: Request,
-        timeout: float | None,
-        factor: int,
-    ) -> Response:
-        """Call once. Pings detect a paused or cut-off judge long before `timeout`."""
-        ping_timeout = factor * _PING_TIMEOUT_SECONDS
-        try:
-            async with asyncio.timeout(ping_timeout):
-                connection = await self._network.get_connection(name)
-        except TimeoutError:
-            raise RpcTimeoutError(f"cannot connect to {name} within {ping_timeout} s") from None
-        reply = connection.call(method, request, timeout and factor * timeout)
-        try:
-            while not (await asyncio.wait([reply], timeout=_PING_INTERVAL_SECONDS))[0]:
-                ping = connection.call(protocol.PING, None, ping_timeout)
-                try:
-                    futures: list[asyncio.Future[Any]] = [reply, ping]
-                    await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
-                finally:
-                    error = None if ping.cancel() else ping.exception()
-                if error and not reply.done():
-                    raise error
-            return reply.result()
-        finally:
-            reply.cancel()

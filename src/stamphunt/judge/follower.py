@@ -286,7 +286,10 @@ class ShardFollower:
             return (await self._journal.read(self._shard, position, max_records)).records
 
     async def _publish_checkpoints(self, state: ShardState, known: Publication) -> None:
-        """Of several followers of a shard, the one that published last goes on doing so."""
+        """Of several followers of a shard, the one that published last goes on doing so.
+
+        The shards are spread over the interval, so that a judge does not write all at once.
+        """
         if known.checkpoint:
             files = [item.file for item in known.checkpoint.index_files]
             await self._replicator.fetch_files(known, files, verify=False)
@@ -294,6 +297,7 @@ class ShardFollower:
         interval = self._context.spec.scenario.checker.checkpoint_interval
         kept_files = known.get_files()
         passive_count = 0
+        await asyncio.sleep(interval * self._shard / self._context.spec.layout.shard_count)
         while True:
             await asyncio.sleep(max(interval, _MIN_CHECKPOINT_SECONDS))
             self._check_quota()

@@ -21,6 +21,7 @@ from stamphunt.judge.protocol import Checkpoint, JudgeUnavailableError, StoredFi
 from stamphunt.judge.scheduler import yield_to_requests
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.histogram import create_histogram
+from stamphunt.model.records import RecordKind
 from stamphunt.model.run import RunSpec
 
 _SLICE_SECONDS = 0.001  # requests are served between slices, so this bounds their latency
@@ -112,8 +113,10 @@ class ShardState:
         ):
             await self._indexing[0][1]
             self._indexing.popleft()
-        future = self._run_lookup(self.index.add_records, position, records)
-        self._indexing.append((position, future))
+        kinds = records["kind"]
+        if ((kinds != RecordKind.GENERATION.value) & (kinds != RecordKind.WATERMARK.value)).any():
+            future = self._run_lookup(self.index.add_records, position, records)
+            self._indexing.append((position, future))
         async with self._apply_lock:
             try:
                 async for events in self.ordered.apply_records(records):
