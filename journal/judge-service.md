@@ -51,3 +51,43 @@ writer now decides before it appends.
 The exact count needs every key. Keys are 16 bytes in sorted runs, and runs above 524,288 keys go to
 temporary files, so 2 million findings keep less than 17 MiB of keys in memory. A 64-bit hash would
 halve that, but would no longer be exact.
+
+## Memory that grew in a soak
+
+`python -m benchmarks.judge_soak` kills one history node every 25 s, and fills and pauses a second. The
+figures are anonymous resident memory in MiB, which includes about 100 shared with the parent process.
+Each version ran once.
+
+| Version | Judge without faults, minute 1 / 7 / 18 / 26 | Judge that restarts and takes over shards |
+|---|---|---|
+| Before | 124 / 166 | 129 / 219 |
+| `malloc_trim`, and a new index buffer after each flush | 115 / 148 / 174 | 117 / 187 / 270 |
+| Also one arena, and a full collection every 20 s | 116 / 128 / 133 / 135 | 119 / 151 / 151 / 148, at most 173 |
+
+The first guess, that `malloc_trim` would be enough, was wrong. Free memory in the heap kept growing,
+probably in the arenas of the shards' threads. Closed shards also stayed alive, because Python had not run
+one full collection. The last two changes were measured only together.
+
+## 1,024 shards on three nodes
+
+A run of 5 s on 16 MiB took minutes. With the default region size, only four of the shards held a block,
+and the others are now left out: 9 s. With 4 KiB regions all shards are in use, and the run ended `pending`
+after 131 s. The figures are single runs at load averages of 35 to 85.
+
+| Change | Result |
+|---|---|
+| One ping per judge, not per waiting call; no timeout while the judge answers calls of the same kind; checkpoints spread over the interval | `pending` after 127 s |
+| Also: the scheduler wakes all waiting queries, and lengthens their quantum; watermarks skip the index thread | `pass` after 14 s, and 29 s with the saving of the history |
+
+The scheduler used an `asyncio.Lock`, which admits one waiter per iteration of the event loop. With 341
+shards an iteration is long, so queries timed out, and other judges began to follow the same shards.
+
+## CPU with 200 hosts
+
+200 hosts with one client each and a clock of their own, 20,000 single-block writes/s and as many reads,
+the `memory` adapter, on one machine with 8 cores, of which 5 to 7 were busy. One run each.
+
+| History nodes | Journals, cores | Judges with the reference clock, cores | Median blind interval | The same before the hosts' exchanges were staggered and repeated less often |
+|---|---|---|---|---|
+| 3 | 0.28 | 0.34 | 0.8 ms | 1.6 ms |
+| 12 | 1.15 | 0.53 | 2.9 ms | 6.3 ms |
