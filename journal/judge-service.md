@@ -68,6 +68,8 @@ The first guess, that `malloc_trim` would be enough, was wrong. Free memory in t
 probably in the arenas of the shards' threads. Closed shards also stayed alive, because Python had not run
 one full collection. The last two changes were measured only together.
 
+In minutes 27 to 29, the judge without faults stood at 152 to 154. The cause of that step was not found.
+
 ## 1,024 shards on three nodes
 
 A run of 5 s on 16 MiB took minutes. With the default region size, only four of the shards held a block,
