@@ -44,6 +44,10 @@ would overlap an open write. With measured times it does not.
   3,300 were, at load averages of 130 to 170. The load differed, so this is an indication and not a proof.
 - The ordering stage assumed one record per request and shard. A range across several regions has more.
   The existing test with requests of 20 to 50 blocks found it.
+- The boot ID does not prove that a spool is current. A host that restarted on an old copy of its directory
+  reported issued writes as `not_issued`, and a correct store got 62 findings. Each client now copies a
+  revision to shared memory before each batch of calls. Comparing with the journal would not suffice, since
+  clients go on after their relay's last scan. Whole spools in `/dev/shm` would not fit a container's default.
 - Ceph and MooseFS omit a server from the placement while it is down. Its timeouts then counted as errors
   outside faults. A replica set with too few servers now counts as affected by any server fault.
 - The test for short windows first demanded 99% of all stale reads. Three runs at load averages of 70 to 230

@@ -5,6 +5,7 @@ The journal and the store are scripted, so that a test decides when each of them
 
 import asyncio
 import contextlib
+import shutil
 import time
 from collections import Counter, defaultdict
 
@@ -30,6 +31,7 @@ from stamphunt.workload import warmup
 from stamphunt.workload.client import run_client
 from stamphunt.workload.controller import LoadController
 from stamphunt.workload.relay import Relay
+from stamphunt.workload.spool.revision import SHARED_MEMORY_DIRECTORY
 from tests.support.nodes import create_context, create_spec, start_metadata_store, wait_until
 
 CLOCK_PROCESS = "judge-0"
@@ -342,3 +344,5 @@ async def run_load(directory, contract=FENCING_CONTRACT, prepare=None, **workloa
     finally:
         await harness.stop_all()
         metadata_network.close()
+        for path in SHARED_MEMORY_DIRECTORY.glob(f"{harness.spec.layout.directory}-*"):
+            shutil.rmtree(path)

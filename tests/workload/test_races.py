@@ -65,5 +65,5 @@ async def test_heal_gets_writes_to_some_fault_time_blocks_and_most_stay_unwritte
     assert_history_is_complete(harness)
     heal_writes = count_writes(heal_start)
     rewritten = fault_writes.keys() & heal_writes.keys()
-    assert 0.1 < len(rewritten) / len(fault_writes) < 0.45
+    assert 0.03 < len(rewritten) / len(fault_writes) < 0.15
     assert {heal_writes[address] for address in rewritten} == {1}

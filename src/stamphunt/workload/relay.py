@@ -107,7 +107,8 @@ class Relay:
         self._is_scan_requested = asyncio.Event()
         self._is_active = True  # the judges may be waiting for this host's next scan
         self._confirmed_scan_at = 0
-        self._spools.open_existing_spools(is_same_boot=not self._encoder.is_new_spool)
+        if not self._spools.open_existing_spools(context.index, not self._encoder.is_new_spool):
+            self._encoder.reset_spool()  # an intent that is still open can get no outcome
 
         network.register(REGISTER, self._register_client)
         network.register(SHIP, lambda *_: self._is_scan_requested.set())

@@ -15,7 +15,7 @@ from stamphunt.model.records import RecordKind
 from stamphunt.targets.protocol import BlockStatus
 from stamphunt.workload import requests, warmup
 from stamphunt.workload.requests import NEVER, create_requests
-from stamphunt.workload.spool import layout
+from stamphunt.workload.spool import layout, revision
 from stamphunt.workload.spool.client_kernels import IS_WRITE, OFFSET, SEQUENCE
 from stamphunt.workload.spool.host import HostSpools
 from stamphunt.workload.spool.relay_kernels import ScanTimes
@@ -28,13 +28,14 @@ SPEC = create_spec([], create_scenario(block_writes_per_second=400, write_blocks
 
 
 @pytest.fixture(autouse=True)
-def load_kernels():
+def prepare_spools(tmp_path_factory, monkeypatch):
+    monkeypatch.setattr(revision, "SHARED_MEMORY_DIRECTORY", tmp_path_factory.mktemp("revisions"))
     warmup.load_kernels()
 
 
 def open_spools(directory, on_damage=pytest.fail, is_same_boot=True):
     spools = HostSpools(SPEC, directory, on_damage)
-    spools.open_existing_spools(is_same_boot)
+    spools.open_existing_spools(0, is_same_boot)
     return spools
 
 
@@ -117,18 +118,26 @@ def test_hung_call_does_not_block_the_slots_behind_it(tmp_path):
     assert ship_records(spools)["operation"].tolist() == [hung_operation]
 
 
-@pytest.mark.parametrize("damage", ["event", "event_count", "header", "size"])
+@pytest.mark.parametrize(
+    "damage", ["event", "event_count", "header", "size", "rolled_back", "missing"]
+)
 def test_damaged_spool_is_reported_and_yields_no_record(tmp_path, damage):
     writer, spools = SpoolWriter(SPEC, tmp_path, WRITER), open_spools(tmp_path)
     add_requests(spools, 3)
     ship_records(spools)
+    path = tmp_path / f"{WRITER}.spool"
+    snapshot = path.read_bytes()
     complete_calls(writer, start_calls(writer, 2))
     writer.close()
     arrays = spools.by_writer[WRITER].file.arrays
     if damage == "event":
         arrays.events["kind"][1] = RecordKind.WRITE_REFUSED
     elif damage == "size":
-        os.truncate(tmp_path / f"{WRITER}.spool", 4096)
+        os.truncate(path, 4096)
+    elif damage == "rolled_back":
+        path.write_bytes(snapshot)
+    elif damage == "missing":
+        path.unlink()
     else:
         arrays.header[layout.EVENT_COUNT if damage == "event_count" else layout.RUN_ID] += 1
     damaged_writers = []

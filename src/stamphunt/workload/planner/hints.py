@@ -22,7 +22,7 @@ _RECENT_WRITE_TURN = 4  # every fourth hint is a recent write, even while suspec
 # A heal can begin before the relay learns that the fault has ended, so rewrites start earlier.
 _DEGRADED_REWRITE_PROBABILITY = 0.25
 _HEALING_REWRITE_PROBABILITY = 0.6  # at first; it falls as the budget is used
-_REWRITTEN_SHARE = 1 / 3  # of a fault's writes, during the heal; the rest prove a lost heal
+_REWRITTEN_SHARE = 0.1  # of a fault's writes, during the heal; the rest prove a lost heal
 
 
 @dataclass(slots=True)

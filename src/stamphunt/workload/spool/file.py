@@ -17,7 +17,7 @@ from stamphunt.model.run import RunSpec
 from stamphunt.workload.pacing import MAX_BACKLOG_SECONDS, MAX_PLAN_SECONDS, PERMIT_SECONDS
 from stamphunt.workload.planner.mix import compute_mix
 from stamphunt.workload.requests import NEVER, REQUEST_DTYPE, SEQUENCE_STRIDE
-from stamphunt.workload.spool import layout
+from stamphunt.workload.spool import layout, revision
 
 SPOOL_SUFFIX = ".spool"
 PAYLOAD_SUFFIX = ".payload"
@@ -93,8 +93,13 @@ class SpoolFile:
         self.arrays = layout.SpoolArrays(*arrays)
 
     @classmethod
-    def create_for_client(cls, spec: RunSpec, directory: Path, writer: int) -> "SpoolFile":
-        """Space is allocated now, because a full disk would later kill the client with SIGBUS."""
+    def create_for_client(
+        cls, spec: RunSpec, directory: Path, writer: int
+    ) -> tuple["SpoolFile", memoryview]:
+        """Return the spool, and the copy of its revision.
+
+        Space is allocated now, because a full disk would later kill the client with SIGBUS.
+        """
         path = directory / f"{writer}.new"
         try:
             directory.mkdir(parents=True, exist_ok=True)
@@ -107,10 +112,11 @@ class SpoolFile:
                 header[index] = value
             header[layout.NEXT_SCHEDULED_SEQUENCE] = SEQUENCE_STRIDE
             header[layout.WAKES_AT] = NEVER
+            shared_revision = revision.create_revision(spec, writer)
             path.rename(path.with_suffix(SPOOL_SUFFIX))
         except OSError as error:
             raise ConfigurationError(f"cannot create a spool in {directory}: {error}") from error
-        return spool
+        return spool, shared_revision
 
     @classmethod
     def open_for_relay(cls, spec: RunSpec, directory: Path, writer: int) -> "SpoolFile":
@@ -124,6 +130,11 @@ class SpoolFile:
             constants = _get_constants(spec, writer)
             if spool.arrays.header[list(constants)].tolist() != list(constants.values()):
                 raise DamagedSpoolError(f"{path} has the header of another writer or run")
+            expected = revision.read_revision(spec, writer)
+            if (found := spool.arrays.header.item(layout.REVISION)) < expected:
+                raise DamagedSpoolError(
+                    f"{path} was rolled back from revision {expected} to {found}"
+                )
             stack.pop_all()
         return spool
 
@@ -139,8 +150,9 @@ class SpoolFile:
         self._stream.close()
 
 
-def remove_spool(directory: Path, writer: int) -> None:
+def remove_spool(spec: RunSpec, directory: Path, writer: int) -> None:
     (directory / f"{writer}{SPOOL_SUFFIX}").unlink(missing_ok=True)
+    revision.remove_revision(spec, writer)
 
 
 def get_payload_path(directory: Path, operation: int, address: int) -> Path:

@@ -29,6 +29,7 @@ from stamphunt.workload.spool.file import (
 )
 from stamphunt.workload.spool.records import convert_events
 from stamphunt.workload.spool.relay_kernels import ScanTimes
+from stamphunt.workload.spool.revision import list_active_writers
 
 logger = logging.getLogger(__name__)
 
@@ -84,14 +85,20 @@ class HostSpools:
         self._upcoming = RowBuffer(REQUEST_DTYPE)
         self.by_writer: dict[int, WriterSpool] = {}
 
-    def open_existing_spools(self, is_same_boot: bool) -> None:
-        """A reboot may have lost any page of a spool, so such a spool proves nothing."""
+    def open_existing_spools(self, host_index: int, is_same_boot: bool) -> bool:
+        """Return whether a spool with requests was found.
+
+        A reboot may have lost any page of a spool, so a spool of another boot proves nothing.
+        """
         for path in [] if is_same_boot else self._directory.glob(f"*{PAYLOAD_SUFFIX}"):
             path.unlink()
         for path in sorted(self._directory.glob(f"*{SPOOL_SUFFIX}")):
             spool = self.open_spool(int(path.stem))
             if spool and not is_same_boot and spool.file.is_client_dead():
                 self._remove_spool(spool)
+        for writer in list_active_writers(self._spec, host_index) - self.by_writer.keys():
+            self._discard_spool(writer, "its spool is missing")
+        return any(s.file.arrays.header[layout.PLANNED_END] for s in self.by_writer.values())
 
     def open_spool(self, writer: int) -> WriterSpool | None:
         if writer not in self.by_writer:
@@ -263,8 +270,8 @@ class HostSpools:
         self._on_damage(writer)
         if spool := self.by_writer.pop(writer, None):
             spool.file.close()
-        remove_spool(self._directory, writer)
+        remove_spool(self._spec, self._directory, writer)
 
     def _remove_spool(self, spool: WriterSpool) -> None:
-        remove_spool(self._directory, spool.file.writer)
+        remove_spool(self._spec, self._directory, spool.file.writer)
         self.by_writer.pop(spool.file.writer).file.close()

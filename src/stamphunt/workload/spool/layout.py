@@ -40,7 +40,8 @@ WRITER, RUN_ID, BLOCK_WORDS, REGION_BLOCKS = range(4)
     WAKES_AT,  # the client looks at its slots again by this time
     LAST_STARTED_SEQUENCE,
     IS_CPU_BOUND,  # the client's last calls were delayed, and not by the store
-) = range(16, 20)
+    REVISION,  # grows after calls were marked as started, and before they are made
+) = range(16, 21)
 HEADER_WORDS = 24
 
 # Statuses of a slot. The relay cancels, and the client aborts after a call that failed.

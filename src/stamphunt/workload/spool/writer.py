@@ -27,7 +27,7 @@ class SpoolWriter:
     def __init__(self, spec: RunSpec, directory: Path, writer: int) -> None:
         self.writer = writer
         self._directory = directory
-        self._file = SpoolFile.create_for_client(spec, directory, writer)
+        self._file, self._shared_revision = SpoolFile.create_for_client(spec, directory, writer)
         self._arrays = self._file.arrays
         self.header = self._arrays.header
         self._cursor = client_kernels.create_cursor(self._arrays)
@@ -57,7 +57,11 @@ class SpoolWriter:
         count, peer_due_at, next_due_at = client_kernels.start_calls(
             self._arrays, self._cursor, now, due_by, max_calls, max_blocks, self._table
         )
-        return self._table[:, : count + 1].copy() if count else None, peer_due_at, next_due_at
+        if not count:
+            return None, 0, next_due_at
+        self.header[layout.REVISION] = revision = self._shared_revision[0] + 1
+        self._shared_revision[0] = revision
+        return self._table[:, : count + 1].copy(), peer_due_at, next_due_at
 
     def record_outcomes(
         self,
