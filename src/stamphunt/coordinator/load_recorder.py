@@ -35,6 +35,7 @@ class LoadStatistics(Struct, kw_only=True):
     paused_seconds: float = 0.0  # while the judge lag exceeded its limit
     outcomes_outside_faults: OutcomeCounts = field(default_factory=OutcomeCounts)
     bounds_during_faults: BoundCounts = field(default_factory=BoundCounts)
+    failed_write_addresses: list[int] = []  # of the latest ones, for the closing probes
 
 
 def count_bounds(shards: Iterable[ShardStatus]) -> BoundCounts:
@@ -128,6 +129,8 @@ class LoadRecorder:
             paused_seconds=earlier.paused_seconds + self._paused_seconds,
             outcomes_outside_faults=earlier.outcomes_outside_faults + self._outcomes.total,
             bounds_during_faults=earlier.bounds_during_faults + self._bounds_during_faults,
+            failed_write_addresses=list(controller.failed_write_addresses)
+            or earlier.failed_write_addresses,
         )
         since_seconds = self._recorded_seconds - _MAX_REPORT_DELAY_SECONDS
         self._recorded_seconds = timeline.get_time()

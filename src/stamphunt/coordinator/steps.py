@@ -204,7 +204,8 @@ class StepRunner:
             hosts = range(self._context.spec.get_node_count("client"))
             lost_hosts = await select_lost_hosts(self._context, components.timeline, hosts)
             placement = await components.target.get_placement()
-            self._evidence.record_probes(await self._probes.run(placement, lost_hosts))
+            addresses = components.recorder.statistics.failed_write_addresses
+            self._evidence.record_probes(await self._probes.run(placement, lost_hosts, addresses))
 
     async def _archive_history(self) -> None:
         try:
