@@ -53,3 +53,10 @@ deadline needs. With a three-member etcd on a busy machine:
 A query runs the same number of lines at both sizes, which a test checks. Loading 100,000 events with
 one range request exceeded etcd's request timeout of 2 s on every member, so a restarted coordinator
 would have retried for ever. The keys are now in pages of 1,000.
+
+## The limit in `quick`
+
+With scripted files, `quick` needs a little over two cores. Of 80 runs on 1 core, on 2 cores, or beside
+busy loops, none gave `fail`. On 2 cores, 17 of 20 were `inconclusive`, with 55 to 60% of the run stalled
+in those that were examined, and no other reason. `quick` therefore sets `max_stall_fraction = 0.7`. The
+default stays 0.5, because a qualification should not pass on heal windows that were more than doubled.
