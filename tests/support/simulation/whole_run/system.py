@@ -76,7 +76,10 @@ def replace_system(loop, generator, directory, on_file_operation):
     os.urandom = random._urandom = generator.randbytes
     random.seed(generator.random())
     ThreadPoolExecutor.submit = lambda _, *call: _run_work(Future(), *call)
-    threading.Thread.start = lambda thread: loop.run_in_executor(None, thread.run)
+    start_thread = threading.Thread.start  # for the checks after the run
+    threading.Thread.start = lambda thread: (
+        loop.run_in_executor(None, thread.run) if CURRENT_PROCESS.get() else start_thread(thread)
+    )
     os.fsync = os.fdatasync = lambda _: None  # no run here loses power
     _release_locks_at_exit()
     _report_file_operations(str(directory), on_file_operation)
