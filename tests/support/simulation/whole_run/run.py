@@ -19,6 +19,7 @@ from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.scenario_file import convert_scenario
 from stamphunt.runtime.run_directory import has_final_verdict, read_verdict, write_json
 from stamphunt.targets import registry
+from stamphunt.workload.spool import revision
 from tests.support.simulation.whole_run.machine import SimulatedMachine
 from tests.support.simulation.whole_run.store import (
     SimulatedOptions,
@@ -115,6 +116,7 @@ class SimulatedRun:
         self._is_defect_planted = False
         replace_system(self._loop, self._random, directory, self._handle_file_operation)
         _install_adapter()
+        revision.SHARED_MEMORY_DIRECTORY = directory  # runs with one seed have the same run ID
         sorted_index.MAX_UNSAVED_ROWS = 2  # so that a short run takes the paths of a large index
         self._follow_steps()
         table = SCENARIO | {"seed": plan.seed, "contract": {"consistency": plan.consistency}}
