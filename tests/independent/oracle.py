@@ -312,11 +312,13 @@ def find_illegal_reads(record):
 
 
 def _contradicts_other_read(writes, reads, stamp, begin):
-    """Two overlapping writes ended before `begin`, and a read shows that `stamp` was the first."""
-    ends = {item.stamp: item.end for item in writes if item.status == "OK" and item.end < begin}
-    return stamp in ends and any(
-        item.stamp != stamp and item.stamp in ends and ends[stamp] < item.begin for item in reads
-    )
+    """A read orders `stamp` before an overlapping write that was acknowledged before `begin`."""
+    acknowledged = {item.stamp: item for item in writes if item.status == "OK" and item.end < begin}
+    write = acknowledged.pop(stamp, None)
+    first_read_end = min((item.end for item in reads if item.stamp == stamp), default=math.inf)
+    if any(first_read_end < item.begin for item in acknowledged.values()):
+        return True
+    return write and any(item.stamp in acknowledged and write.end < item.begin for item in reads)
 
 
 def find_unproven_findings(record, findings):

@@ -39,6 +39,13 @@ def test_history_survives_an_old_disk_and_a_kill_of_every_machine(tmp_path):
         run.check_passing_run()
 
 
+def test_client_host_that_returns_with_old_spools_causes_no_finding(tmp_path):
+    with DirectoryStore(tmp_path / "store") as store, RecordedClusterRun(tmp_path, store) as run:
+        run.start_scenario(SETTINGS)
+        run.apply_outages([Outage(4, "roll_back", "client", 1, 1)])
+        run.check_passing_run()
+
+
 def test_defects_are_reported_after_the_loss_of_a_history_node(tmp_path):
     outages = [
         Outage(1, "kill", "etcd", 0, 3),
