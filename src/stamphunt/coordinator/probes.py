@@ -69,7 +69,7 @@ class ClosingProbes:
         self,
         placement: Placement,
         lost_hosts: Collection[int],
-        failed_addresses: Collection[int] = (),
+        failed_addresses: Collection[int],
     ) -> ProbeEvidence:
         """Retry failed requests until cancelled. A wrong reply is final."""
         spec, layout = self._spec, self._spec.layout
