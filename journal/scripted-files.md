@@ -32,7 +32,8 @@ injection.
 | 300 steps/s for 30 s, as shipped | 10 | 10 | 9, and one failed start | 9, and one failed start | 10 |
 | Injected scripts reported in the last row | 69% | 51% | 92% | 60% | 83% |
 
-The two starts failed on a port that was in use. For one run each of `lost_rename` and
+The two starts failed on a port that was in use. Started again, both seeds found their bug.
+For one run each of `lost_rename` and
 `lost_truncation`, the replica directories were compared afterwards: every file that still differed had
 a finding. The other injections had been erased. Ending scripts early after a fault might keep more.
 
@@ -69,7 +70,7 @@ Single runs on tmpfs, on an 8-core virtual machine, at 1,000 steps/s. An idle ru
 
 `files-N` took 0.93 with `run_in_executor`, a task per step and an RPC to itself; those three were
 changed together. Committing each intent at once, and not with the next batch, about doubled the
-journal's CPU time.
+journal's CPU time, on a shared machine.
 
 One run made 923,731 empty files in 720 s, with `operations = ["replace"]`. The memory is that of three
 processes together.
