@@ -19,6 +19,7 @@ from stamphunt.model.scenario import Contract, Phase
 from stamphunt.stamp.blocks import generate_block
 from stamphunt.targets.protocol import BlockStatus
 from stamphunt.workload import control_link, relay
+from stamphunt.workload.spool.writer import SpoolWriter
 from tests.support.workload import (
     FENCING_CONTRACT,
     Call,
@@ -288,6 +289,25 @@ async def test_invalid_bytes_are_journaled_a_bounded_number_of_times(
     assert [decode_payload(log, index) for index in owners] == [garbage.tobytes()] * copy_count
     invalid = log[(log["kind"] == RecordKind.READ_RESULT) & (log["content"] < 0)]
     assert invalid[["address", "count"]].tolist() == [(2, 1)] * len(harness.store.calls)
+
+
+async def test_invalid_read_is_reported_if_its_client_dies_while_saving_the_bytes(
+    tmp_path, monkeypatch
+):
+    def end_client(*_):
+        raise RuntimeError("killed")
+
+    monkeypatch.setattr(SpoolWriter, "save_payload", end_client)
+    workload = {"client_count": 1, "file_count": 1, "file_size": 2048, "read_fraction": 1.0}
+    async with run_load(tmp_path, WINDOW_CONTRACT, **workload) as harness:
+        harness.store.blocks[2] = np.arange(512).astype(np.uint8)
+        with pytest.raises(RuntimeError, match="killed"):
+            await harness.wait_until(lambda: False)
+        with pytest.raises(RuntimeError, match="killed"):
+            await harness.stop_process("client-0")
+        await harness.drain()
+    violations = judge_log(harness.spec, harness.journal.get_log(0))[0]
+    assert [violation.address for violation in violations] == [2]
 
 
 async def test_window_fence_waits_for_the_reply_the_window_and_the_fault(tmp_path):

@@ -166,15 +166,22 @@ class OperationTracker:
         invalid_count = verify_reads(
             spool.header, table, columns, batch.words, statuses, batch.contents
         )
-        if invalid_count:
-            self._save_payloads(batch, columns)
+        invalid_columns = _select_invalid_reads(batch, columns) if invalid_count else None
         if batch.io.file_observations:
             invalid_count += self._record_file_observations(batch, columns)
         if not self._is_refusal_atomic and (statuses == BlockStatus.REFUSED).any():
             _mark_partial_refusals(batch.io, columns)
-        has_unknown_write = spool.record_outcomes(
-            table, columns, statuses, batch.contents, batch.is_late, now
-        )
+        outcomes = statuses, batch.contents, batch.is_late, now
+        if invalid_columns is None:
+            has_unknown_write = spool.record_outcomes(table, columns, *outcomes)
+        else:
+            # A kill during the file writes may lose a read's bytes, but not its result. Only reads
+            # are held back: a write's record must not fall behind the host's watermark.
+            other_columns = columns[~np.isin(columns, invalid_columns)]
+            has_unknown_write = spool.record_outcomes(table, other_columns, *outcomes)
+            with spool.hold_events():
+                spool.record_outcomes(table, invalid_columns, *outcomes)
+                self._save_payloads(batch, invalid_columns)
         if invalid_count:
             self._listener.handle_invalid_content()
         if has_unknown_write or batch.is_late:
@@ -255,3 +262,8 @@ def _mark_partial_refusals(batch: IoBatch, indexes: Int64Array) -> None:
         statuses = batch.statuses[batch.offsets[index] : batch.offsets[index + 1]]
         if len(statuses) > 1:
             statuses[statuses == BlockStatus.REFUSED] = BlockStatus.UNKNOWN
+
+
+def _select_invalid_reads(batch: _Batch, columns: Int64Array) -> Int64Array:
+    lowest_contents = np.minimum.reduceat(batch.contents, batch.io.offsets[:-1])
+    return columns.compress(lowest_contents[columns] < 0)

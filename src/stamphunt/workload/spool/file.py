@@ -111,7 +111,7 @@ class SpoolFile:
             for index, value in _get_constants(spec, writer).items():
                 header[index] = value
             header[layout.NEXT_SCHEDULED_SEQUENCE] = SEQUENCE_STRIDE
-            header[layout.WAKES_AT] = NEVER
+            header[layout.WAKES_AT] = header[layout.SHIPPABLE_END] = NEVER
             shared_revision = revision.create_revision(spec, writer)
             path.rename(path.with_suffix(SPOOL_SUFFIX))
         except OSError as error:

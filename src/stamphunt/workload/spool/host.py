@@ -117,7 +117,10 @@ class HostSpools:
     def close_if_dead(self, writer: int) -> bool:
         """Return whether the spool was closed now. The next scan's confirmation removes it."""
         spool = self.by_writer[writer]
-        if spool.is_closed or not (spool.file.is_client_dead() and self._collect_from_spool(spool)):
+        if spool.is_closed or not spool.file.is_client_dead():
+            return False
+        spool.file.arrays.header[layout.SHIPPABLE_END] = NEVER
+        if not self._collect_from_spool(spool):
             return False
         relay_kernels.end_interrupted_calls(spool.file.arrays, read_raw_time())
         relay_kernels.cancel_requests(spool.file.arrays)

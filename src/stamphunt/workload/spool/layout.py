@@ -41,7 +41,8 @@ WRITER, RUN_ID, BLOCK_WORDS, REGION_BLOCKS = range(4)
     LAST_STARTED_SEQUENCE,
     IS_CPU_BOUND,  # the client's last calls were delayed, and not by the store
     REVISION,  # grows after calls were marked as started, and before they are made
-) = range(16, 21)
+    SHIPPABLE_END,  # the payload files of the events from this index on are still being written
+) = range(16, 22)
 HEADER_WORDS = 24
 
 # Statuses of a slot. The relay cancels, and the client aborts after a call that failed.

@@ -229,6 +229,7 @@ def collect_upcoming(
 def collect_events(spool: SpoolArrays, start: int, events: EventArray, event_count: int) -> int:
     """Append the events from index `start`. Return DAMAGED if one is not intact."""
     end = load_word(get_pointer(spool.header, layout.EVENT_COUNT))
+    end = min(end, load_word(get_pointer(spool.header, layout.SHIPPABLE_END)))
     if not 0 <= start <= end <= start + len(spool.events):
         return DAMAGED
     for index in range(start, end):

@@ -1,6 +1,8 @@
 """A client's handle on its spool."""
 
+import contextlib
 import logging
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
@@ -12,6 +14,7 @@ from stamphunt.model.records import RecordKind
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import MIB
 from stamphunt.runtime.disk import replace_file
+from stamphunt.workload.requests import NEVER
 from stamphunt.workload.spool import client_kernels, layout
 from stamphunt.workload.spool.file import SpoolFile, get_payload_path
 
@@ -35,7 +38,7 @@ class SpoolWriter:
         self._table = np.zeros((client_kernels.FIELD_COUNT, self._max_calls + 1), np.int64)
         self._unreserved_count = len(self._arrays.events)
         self._payload_bytes = 0
-        self._last_payload_index = 0  # the event that owns the last payload has at least this index
+        self._last_payload_index = 0  # the event that owns the last payload has at most this index
 
     def count_free_events(self) -> int:
         confirmed_count = self.header.item(layout.CONFIRMED_EVENT_COUNT)
@@ -89,11 +92,18 @@ class SpoolWriter:
             self._arrays, call, kind.value, blocks.start, blocks.stop, content
         )
 
+    @contextlib.contextmanager
+    def hold_events(self) -> Iterator[None]:
+        """Keep the relay from shipping the events of the block, unless the client dies in it."""
+        self.header[layout.SHIPPABLE_END] = self.header[layout.EVENT_COUNT]
+        yield
+        self.header[layout.SHIPPABLE_END] = NEVER
+
     def save_payload(self, sequence: int, address: int, data: bytes) -> None:
-        """Call it before the read's outcome is recorded."""
+        """Call it within `hold_events`, after the read's outcome was recorded."""
         path = get_payload_path(self._directory, make_stamp(self.writer, sequence), address)
         self._payload_bytes += len(data)
-        self._last_payload_index = self.header.item(layout.EVENT_COUNT)
+        self._last_payload_index = self.header.item(layout.EVENT_COUNT) - 1
         try:
             replace_file(path, data, durable=False)
         except OSError as error:
