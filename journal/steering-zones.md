@@ -19,7 +19,7 @@ with steering, and in 3 of 3 without.
 Only the last was built. One zone is open per stage of the recovery, and a write moves to a block of the same
 replica set. The placement's table is inverted for that, so drawing such a block takes constant time. The
 same draw finds holes on a full disk, and blocks for probes. Each relay also remembers what it wrote during
-the fault, and writes a third of it once more, at a rate that starts high and falls.
+the fault, and writes a part of it once more, at a rate that starts high and falls.
 
 ## Result
 
@@ -40,3 +40,23 @@ A probe's block must stay unwritten until its audit, on all hosts and without me
 coldest Zipf ranks fails under a uniform load. So one block in 32 is reserved, and other writes move back by
 a few blocks to avoid them. Probes that are aimed at a replica set draw their reserved block at random, and
 can overwrite an earlier probe in a small address space.
+
+## The cost for other bugs, which is not understood
+
+The table above is for rewriting a third. `python -m benchmarks.campaign bugs --seeds 101-106` with
+`lost_heal`, `reverse_heal`, `early_ack` and `refused_write_applied` then reported fewer injections than the
+95 to 99% of the previous release. Five or six runs shared 8 cores, and none had a false finding.
+
+| Variant | Injections reported | Overwritten heal-time blocks reported |
+|---|---|---|
+| Zones, a third rewritten | 78% (133/171) | 394 of 696 |
+| Zones, a tenth rewritten; kept | 86% (159/185) | 331 of 543 |
+| The same, with aimed probes only in the open zone | 79% (141/178) | 472 of 777 |
+| The same, with no open zone after the fault | 84% (176/210) | 218 of 296 |
+| No zones: ranges close after each fault as before, with rewrites | 81% (149/184) | 653 of 1,012 |
+
+One standard error is about 3 points, so the variants are not clearly apart. The last one is the commit "Close
+ranges per fault instead of opening one zone per stage". It did not restore the old figures, so zones are
+probably not the cause. Not tested: aimed reads now come up to 0.5 s after a refusal or a spot check, requests
+are not revised while the journal is slow, and the reference store has changed too. The previous release was
+not run on these seeds and machines. On another machine, `early_ack` alone had 97% (65/67).

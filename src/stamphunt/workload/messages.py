@@ -44,8 +44,8 @@ class SetSteering(Struct, frozen=True, array_like=True, gc=False):
     """A replica set that has had a fault since its last audit."""
 
     stage: RecoveryStage
-    salts: tuple[int, ...]  # each closes `steering_fraction` of the set's ranges
-    keeps_writes: bool  # whether a write to a closed range moves within the set
+    salt: int  # assigns the set's ranges to zones
+    open_zone: int
 
 
 class Steering(Struct, frozen=True, kw_only=True):

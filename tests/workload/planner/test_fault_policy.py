@@ -8,7 +8,7 @@ from tests.support.workload import PLACEMENT, ScriptedTimeline, create_scenario
 SPEC = create_spec([], create_scenario(operation_timeout=5.0))
 
 
-def test_ranges_close_after_a_fault_and_after_its_heal_until_the_audit():
+def test_each_stage_of_a_recovery_gets_its_own_zone_until_the_audit():
     def get_steering_after(seconds):
         timeline.skipped_seconds += seconds
         return policy.compute_steering([]).sets.get(1)
@@ -19,19 +19,21 @@ def test_ranges_close_after_a_fault_and_after_its_heal_until_the_audit():
     event = timeline.begin_fault(4, heal_window=1600.0)
     history = [get_steering_after(seconds) for seconds in (0, 10)]
     timeline.end_fault(event)
-    history += [get_steering_after(seconds) for seconds in (0, 400, 2000)]
-    assert [(item.stage, len(item.salts), item.keeps_writes) for item in history] == [
-        (RecoveryStage.FAILOVER, 0, True),
-        (RecoveryStage.DEGRADED, 0, True),
-        (RecoveryStage.HEALING, 1, True),
-        (RecoveryStage.HEALING, 2, False),
-        (RecoveryStage.HEALED, 2, False),
+    history += [get_steering_after(seconds) for seconds in (0, 10, 100, 400, 2000)]
+    assert [(item.stage, item.open_zone) for item in history] == [
+        (RecoveryStage.FAILOVER, 0),
+        (RecoveryStage.DEGRADED, 1),
+        (RecoveryStage.HEALING, 2),
+        (RecoveryStage.HEALING, 2),
+        (RecoveryStage.HEALING, 3),
+        (RecoveryStage.HEALING, 4),
+        (RecoveryStage.HEALED, 5),
     ]
-    assert history[2].salts[0] in history[4].salts
+    assert len({item.salt for item in history}) == 1
     timeline.health.mark_audited([3, 4, 5], timeline.get_time())
     assert get_steering_after(0) is None
     timeline.end_fault(timeline.begin_fault(4))
-    assert get_steering_after(0).salts[0] not in history[4].salts
+    assert get_steering_after(0).salt != history[0].salt
     assert get_steering_after(100) is None  # no audit came
 
 

@@ -17,7 +17,7 @@ def test_hints_return_to_failed_writes_after_the_fence_and_after_the_fault():
         hints.observe_events(events, 10.0)
 
     def set_stage(stage):
-        hints.set_steering(Steering(sets={0: SetSteering(stage, (), True)}), PLACEMENT)
+        hints.set_steering(Steering(sets={0: SetSteering(stage, 1, 0)}), PLACEMENT)
 
     hints = HintQueue(compute_mix(create_scenario().workload), random.Random(1))
     set_stage(RecoveryStage.DEGRADED)

@@ -52,8 +52,8 @@ def count_blocks(planned):
     )
 
 
-def create_steered_sets(set_indexes=(1,), stage=RecoveryStage.HEALING, keeps_writes=True):
-    return {index: SetSteering(stage, (99,), keeps_writes) for index in set_indexes}
+def create_zones(open_zone, set_indexes=(1,), stage=RecoveryStage.HEALING):
+    return {index: SetSteering(stage, 99, open_zone) for index in set_indexes}
 
 
 @pytest.mark.parametrize("exponent", [0.0, 0.5, 0.99, 1.0, 3.0])
@@ -88,7 +88,7 @@ def test_requests_stay_inside_the_files_of_their_phase(file_blocks):
         file_size=file_blocks * 512, boundary_fraction=0.3, working_set_size=7 * 512
     )
     placement = Placement([[0], [1]], 5, -(-file_blocks // 5), np.array([0, 1, 1]))
-    steering = {"sets": create_steered_sets(), "full_sets": [1], "quarantined": [1 << 40 | 256]}
+    steering = {"sets": create_zones(2), "full_sets": [1], "quarantined": [1 << 40 | 256]}
     planner = create_planner(scenario, placement=placement, **steering)
     planner.set_files(1, 2)
     planner.steer_requests(planned := planner.plan_requests(5000))
@@ -109,24 +109,22 @@ def test_arrival_rate_yields_the_configured_block_writes(read_fraction):
 
 
 @pytest.mark.parametrize("placement", [PLACEMENT, CHUNKED_PLACEMENT], ids=["files", "chunks"])
-def test_steering_spares_most_written_blocks_at_the_same_rate_and_skew(placement):
+def test_next_zone_spares_most_written_blocks_at_the_same_rate_and_skew(placement):
     def count_set_blocks(host_index, **steering):
         writes = plan_writes(scenario, host_index, placement, **steering)
         return count_blocks(writes[placement.get_set_indexes(writes["address"]) == 1])
 
     scenario = create_scenario(file_size=32 << 20)
     unsteered = [count_set_blocks(host) for host in (0, 1)]
-    steered = [unsteered[0], count_set_blocks(1, sets=create_steered_sets())]
-    leaving = count_set_blocks(1, sets=create_steered_sets(keeps_writes=False))
-    assert 0.1 < len(steered[0] & leaving) / len(unsteered[0] & unsteered[1]) < 0.35
-    assert len(steered[0] & steered[1]) / len(steered[0]) < 0.22
+    steered = [count_set_blocks(host, sets=create_zones(open_zone=host)) for host in (0, 1)]
+    assert 0.1 < len(steered[0] & steered[1]) / len(unsteered[0] & unsteered[1]) < 0.35
     assert steered[1].total() == pytest.approx(unsteered[1].total(), rel=0.15)
     assert max(steered[1].values()) == pytest.approx(max(unsteered[1].values()), rel=0.3)
 
 
 def test_steering_of_every_block_does_not_stop_the_load():
     scenario = create_scenario(steering_fraction=1.0, file_size=16 * 512)
-    assert len(plan_writes(scenario, sets=create_steered_sets([0, 1]), request_count=2000)) > 1000
+    assert len(plan_writes(scenario, sets=create_zones(0, [0, 1]), request_count=2000)) > 1000
 
 
 def test_revision_moves_only_the_writes_that_a_change_affects():
@@ -135,7 +133,7 @@ def test_revision_moves_only_the_writes_that_a_change_affects():
     is_affected = (split_address(planned["address"])[0] % 2 == 1) & (
         planned["pattern"] >= requests.WRITE
     )
-    planner.set_steering(Steering(sets=create_steered_sets(), full_sets=[1]), PLACEMENT)
+    planner.set_steering(Steering(sets=create_zones(0), full_sets=[1]), PLACEMENT)
     is_moved = planner.steer_requests(planned)
     assert is_moved[is_affected].mean() > 0.5
     assert not is_moved[~is_affected].any()
@@ -180,7 +178,7 @@ def test_no_host_writes_the_block_of_an_earlier_probe():
 
 
 def test_most_probes_go_to_a_replica_set_in_failover():
-    sets = create_steered_sets([3], RecoveryStage.FAILOVER)
+    sets = create_zones(0, [3], RecoveryStage.FAILOVER)
     planned = plan_requests(create_scenario(file_size=32 << 20), 0, CHUNKED_PLACEMENT, sets=sets)
     is_probe = planned["pattern"] >= requests.LOCAL_PROBE
     assert 0.7 < (CHUNKED_PLACEMENT.get_set_indexes(planned["address"][is_probe]) == 3).mean() < 0.9

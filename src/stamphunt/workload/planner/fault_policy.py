@@ -1,10 +1,10 @@
 """What the fault timeline means for the load: steering, and where errors are expected."""
 
 import math
+import random
 from collections import defaultdict
 from collections.abc import Iterable
-
-from xxhash import xxh3_64_intdigest
+from typing import NamedTuple
 
 from stamphunt.model.fault_event import FaultEvent
 from stamphunt.model.placement import Placement
@@ -20,15 +20,14 @@ from stamphunt.workload.messages import (
     Steering,
 )
 from stamphunt.workload.pacing import MAX_SCAN_INTERVAL_SECONDS
-from stamphunt.workload.planner.steering import MAX_SALTS
+from stamphunt.workload.planner.steering import ZONE_COUNT
 
 # Steering ends even without an audit, for example if the audit rounds are switched off.
 _MAX_STEERING_HEAL_WINDOWS = 4
 _MAX_STEERING_EXTRA_SECONDS = 60.0
 _MAX_FAILOVER_SECONDS = 5.0
-# Most heals take place in this first part of their window. Its writes are then protected too.
-_EARLY_HEAL_FRACTION = 1 / 8
-_RECENT_FAULT_COUNT = 8
+# A heal may take any part of its window, so a new zone opens at each of these fractions of it.
+_HEAL_ZONE_FRACTIONS = (1 / 16, 1 / 4)
 _REPORT_DELAY_SECONDS = 1.5 * MAX_SCAN_INTERVAL_SECONDS  # until a relay has counted an outcome
 _STORE_AND_CLIENT_ROLES = ("server", "metadata", "client")
 
@@ -36,6 +35,14 @@ _STORE_AND_CLIENT_ROLES = ("server", "metadata", "client")
 def get_steering_limit(heal_window_seconds: float) -> float:
     """Return for how many seconds writes avoid evidence at most."""
     return _MAX_STEERING_HEAL_WINDOWS * heal_window_seconds + _MAX_STEERING_EXTRA_SECONDS
+
+
+class _Period(NamedTuple):
+    """A part of a replica set's recovery, whose writes get their own zone."""
+
+    fault_begin_seconds: float
+    stage: RecoveryStage
+    heal_zone_count: int = 0
 
 
 class FaultPolicy:
@@ -48,6 +55,7 @@ class FaultPolicy:
             load_adapter(spec.scenario.target.adapter), ExtentTarget
         )
         self._faults = faults
+        self._steered_sets: dict[frozenset[int], tuple[_Period, SetSteering]] = {}
         self._recent_events: dict[str, FaultEvent] = {}  # those that may still cause errors
         self._revision = 0
         self.set_placement(placement)
@@ -63,10 +71,15 @@ class FaultPolicy:
                 self._sets_by_server[server].append(set_index)
 
     def compute_steering(self, quarantined: list[int]) -> Steering:
-        now, open_events = self._faults.get_time(), self._faults.health.get_open_events()
-        sets = ((index, self._steer_set(key, now)) for index, key in enumerate(self._keys))
+        now, previous = self._faults.get_time(), self._steered_sets
+        self._steered_sets = {}
+        for key in set(self._keys):
+            if period := self._get_period(key, now):
+                steering = self._advance_steering(key, period, previous.get(key))
+                self._steered_sets[key] = period, steering
+        steered, open_events = self._steered_sets, self._faults.health.get_open_events()
         return Steering(
-            sets={index: item for index, item in sets if item},
+            sets={index: steered[key][1] for index, key in enumerate(self._keys) if key in steered},
             full_sets=self._merge_sets(e for e in open_events if e.action == "fill_disk"),
             quarantined=quarantined,
         )
@@ -98,35 +111,32 @@ class FaultPolicy:
         """Return None for any server: some stores omit a server from its sets while it is down."""
         return key if len(key) >= max(self._replica_count, 1) else None
 
-    def _steer_set(self, key: frozenset[int], now: float) -> SetSteering | None:
+    def _get_period(self, key: frozenset[int], now: float) -> _Period | None:
         health, servers = self._faults.health, self._get_servers(key)
-        end, audited_at = health.get_last_fault_end(servers), health.get_audit_time(key)
-        if end <= audited_at:
+        end = health.get_last_fault_end(servers)
+        if end <= health.get_audit_time(key):
             return None
-        ended = [
-            event
-            for event in sorted(health.get_last_events(servers, _RECENT_FAULT_COUNT), key=_get_end)
-            if audited_at < _get_end(event) <= now
-            if now < _get_end(event) + get_steering_limit(event.heal_window_seconds)
-        ]
-        names = [event.id for event in ended[-MAX_SALTS:]]
+        begin = health.get_last_fault_begin(servers)
         if end == math.inf:
-            seconds = now - health.get_last_fault_begin(servers)
-            is_failover = seconds < min(self._operation_timeout, _MAX_FAILOVER_SECONDS)
-            stage = RecoveryStage.FAILOVER if is_failover else RecoveryStage.DEGRADED
-            return SetSteering(stage, self._compute_salts(names), keeps_writes=True)
+            is_failover = now < begin + min(self._operation_timeout, _MAX_FAILOVER_SECONDS)
+            return _Period(begin, RecoveryStage.FAILOVER if is_failover else RecoveryStage.DEGRADED)
         window = health.get_heal_deadline(servers) - end
-        stage = RecoveryStage.HEALING if now < end + window else RecoveryStage.HEALED
-        if not names or (stage == RecoveryStage.HEALED and not servers):  # no audit is expected
-            return None
-        is_early = now < end + window * _EARLY_HEAL_FRACTION
-        if not is_early:
-            names.append(f"{names[-1]}/heal")
-        return SetSteering(stage, self._compute_salts(names), keeps_writes=is_early)
+        if now < end + window:
+            zone_count = sum(now > end + window * share for share in _HEAL_ZONE_FRACTIONS)
+            return _Period(begin, RecoveryStage.HEALING, zone_count)
+        awaits_audit = servers and now < end + get_steering_limit(window)
+        return _Period(begin, RecoveryStage.HEALED) if awaits_audit else None
 
-    def _compute_salts(self, names: list[str]) -> tuple[int, ...]:
-        keys = (f"{self._seed}/{name}".encode() for name in names[:MAX_SALTS])
-        return tuple(xxh3_64_intdigest(key) >> 2 | 1 for key in keys)
+    def _advance_steering(
+        self, key: frozenset[int], period: _Period, previous: tuple[_Period, SetSteering] | None
+    ) -> SetSteering:
+        if previous is None:
+            (event,) = self._faults.health.get_last_events(self._get_servers(key), 1)
+            salt = random.Random(f"{self._seed}/{event.id}").getrandbits(62) | 1
+            return SetSteering(period.stage, salt, 0)
+        previous_period, steering = previous
+        open_zone = (steering.open_zone + (period != previous_period)) % ZONE_COUNT
+        return SetSteering(period.stage, steering.salt, open_zone)
 
     def _get_error_deadline(self, event: FaultEvent) -> float:
         """Return until when the fault can explain an error that a relay counts."""

@@ -23,12 +23,7 @@ from stamphunt.workload.planner.distribution import (
     draw_rank,
 )
 from stamphunt.workload.planner.mix import compute_mix
-from stamphunt.workload.planner.steering import (
-    MAX_SALTS,
-    SET_STATE_DTYPE,
-    SteeringTables,
-    steer_requests,
-)
+from stamphunt.workload.planner.steering import SET_STATE_DTYPE, SteeringTables, steer_requests
 from stamphunt.workload.requests import RequestArray
 
 _RARE_WRITES_PER_SECOND = 0.001  # per block
@@ -109,7 +104,7 @@ class Planner:
         states = np.zeros(len(placement.replica_sets), SET_STATE_DTYPE)
         recovering_sets = []
         for set_index, item in steering.sets.items():
-            states[set_index] = *(*item.salts, 0, 0)[:MAX_SALTS], item.keeps_writes, False
+            states[set_index] = item.salt, item.open_zone, False
             recovering_sets += [set_index] * _PROBE_WEIGHTS.get(item.stage, 0)
         states["is_full"][steering.full_sets] = True
         self._tables = SteeringTables(

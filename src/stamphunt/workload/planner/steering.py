@@ -1,8 +1,9 @@
 """Moves writes away from evidence, and towards holes of full disks and recovering replica sets.
 
-When a fault ends, a salted hash closes `steering_fraction` of its replica sets' ranges until their
-audit. A write to a closed range moves. Its rank decides where, so all hosts agree, and the rate and
-the skew stay.
+The ranges of a replica set with an unaudited fault are hashed to zones. One zone at a time is open,
+so what was written in one stage of the recovery is not overwritten in the next. A write that
+would hit a closed zone moves to the open one. Its rank decides where, so all hosts agree, and the
+set keeps its rate and its skew. `1 - steering_fraction` of the ranges are in no zone.
 """
 
 from typing import NamedTuple
@@ -20,11 +21,10 @@ from stamphunt.workload.planner.addresses import NO_ADDRESS, AddressSpace
 from stamphunt.workload.planner.distribution import draw_fraction, draw_integer, hash_to_fraction
 from stamphunt.workload.requests import RequestArray
 
-MAX_SALTS = 2  # per replica set; each one multiplies the share that stays open
-SET_STATE_DTYPE = np.dtype(
-    [("salt", "<i8"), ("second_salt", "<i8"), ("keeps_writes", "?"), ("is_full", "?")], align=True
-)
+ZONE_COUNT = 8
+SET_STATE_DTYPE = np.dtype([("salt", "<i8"), ("open_zone", "<i8"), ("is_full", "?")], align=True)
 
+_UNZONED, _OPEN, _CLOSED = range(3)
 _ATTEMPTS = 64
 _HOLE_ATTEMPTS = 2048
 _HOLE_PROBABILITY = 0.5
@@ -32,21 +32,30 @@ _AIMED_PROBE_PROBABILITY = 0.75
 
 
 class SteeringTables(NamedTuple):
-    set_states: NDArray[np.void]  # by replica set; an unused salt is 0
+    set_states: NDArray[np.void]  # by replica set; the salt is 0 without zones
     recovering_sets: Int64Array  # where probes go; a set may be listed several times
     quarantined: Int64Array  # ascending
 
 
 @subroutine
+def _classify_block(space: AddressSpace, tables: SteeringTables, address: int) -> int:
+    settings, state = space.settings[0], tables.set_states[addresses.get_set_index(space, address)]
+    if not state["salt"]:
+        return _UNZONED
+    range_start = address - (address & BLOCK_MASK) % settings["steering_blocks"]
+    fraction = hash_to_fraction(range_start, state["salt"])
+    if fraction >= settings["steering_fraction"]:
+        return _UNZONED
+    zone = int(fraction / settings["steering_fraction"] * ZONE_COUNT)
+    return _OPEN if zone == state["open_zone"] else _CLOSED
+
+
+@subroutine
 def _is_closed(space: AddressSpace, tables: SteeringTables, address: int, count: int) -> bool:
-    settings = space.settings[0]
+    is_closed = False
     for end_address in (address, address + count - 1):
-        state = tables.set_states[addresses.get_set_index(space, end_address)]
-        range_start = end_address - (end_address & BLOCK_MASK) % settings["steering_blocks"]
-        for salt in (state["salt"], state["second_salt"]):
-            if salt and hash_to_fraction(range_start, salt) < settings["steering_fraction"]:
-                return True
-    return False
+        is_closed |= _classify_block(space, tables, end_address) == _CLOSED
+    return is_closed
 
 
 @subroutine
@@ -63,7 +72,7 @@ def _is_quarantined(settings: np.void, quarantined: Int64Array, center: int) -> 
 
 
 @subroutine
-def _locate_on_set(
+def _locate_in_open_zone(
     space: AddressSpace,
     tables: SteeringTables,
     generator: WordArray,
@@ -71,10 +80,11 @@ def _locate_on_set(
     set_index: int,
 ) -> int:
     settings, state = space.settings[0], tables.set_states[set_index]
-    generator[0] = mix_word(mix_word(np.uint64(request["rank"])) ^ np.uint64(state["salt"]))
+    zone_key = np.uint64(state["salt"] + state["open_zone"])
+    generator[0] = mix_word(mix_word(np.uint64(request["rank"])) ^ zone_key)
     for _ in range(_ATTEMPTS):
         center = addresses.draw_block_on_set(space, generator, set_index, 0)
-        if center == NO_ADDRESS or _is_closed(space, tables, center, 1):
+        if center == NO_ADDRESS or _classify_block(space, tables, center) != _OPEN:
             continue
         if not _is_quarantined(settings, tables.quarantined, center):
             low = (center & BLOCK_MASK) // settings["steering_blocks"] * settings["steering_blocks"]
@@ -98,9 +108,7 @@ def _locate_write(
         if not _is_closed(space, tables, address, request["count"]):
             break
         set_index = addresses.get_set_index(space, center)
-        if not tables.set_states[set_index]["keeps_writes"]:
-            continue
-        moved = _locate_on_set(space, tables, generator, request, set_index)
+        moved = _locate_in_open_zone(space, tables, generator, request, set_index)
         if moved != NO_ADDRESS:
             return moved
     return address
@@ -136,8 +144,7 @@ def _draw_probe_block(space: AddressSpace, tables: SteeringTables, generator: Wo
         offset = period - draw_integer(generator, 1, max(settings["probe_blocks"], 1))
         address += offset - (address & BLOCK_MASK) % period
         is_in_file = address & BLOCK_MASK < settings["file_blocks"]
-        is_on_set = is_in_file and addresses.get_set_index(space, address) == set_index
-        if is_on_set and not _is_closed(space, tables, address, 1):
+        if is_in_file and addresses.get_set_index(space, address) == set_index:
             return int(address)
     return NO_ADDRESS
 
@@ -167,8 +174,7 @@ def steer_requests(
         generator[0] = mix_word(np.uint64(request["seed"]))
         choice, set_index = draw_fraction(generator), addresses.get_set_index(space, address)
         if is_upcoming and is_probe:
-            is_aimed = choice < _AIMED_PROBE_PROBABILITY or _is_closed(space, tables, address, 1)
-            if is_aimed and len(tables.recovering_sets):
+            if len(tables.recovering_sets) and choice < _AIMED_PROBE_PROBABILITY:
                 final_address = _draw_probe_block(space, tables, generator)
             target = address if final_address == NO_ADDRESS else final_address
             if _is_quarantined(settings, tables.quarantined, target):
