@@ -109,10 +109,13 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
 
     async def locate_extents(self, extents: Sequence[ExtentId]) -> list[ExtentLocation]:
         volume = await run_in_thread(lambda: read_volume(self.mounts[0]))
-        were_holes_reliable = await self._are_holes_reliable(volume)
-        locations = await query_in_threads(lambda item: self._locate_extent(volume, item), extents)
-        if not (were_holes_reliable and await self._are_holes_reliable(volume)):
-            locations = {key: item for key, item in locations.items() if item != HOLE_EXTENT}
+        get_path = self.context.spec.layout.get_path
+        locations = await query_in_threads(
+            lambda extent: self._locate_first_shard(volume, get_path(extent.file_index)),
+            [extent for extent in extents if extent.extent_index == 0],
+        )
+        if later_extents := [extent for extent in extents if extent.extent_index]:
+            locations |= await self._locate_later_shards(volume, later_extents)
         if volume != await run_in_thread(lambda: read_volume(self.mounts[0])):
             return await self.locate_extents(extents)  # bricks were added or replaced meanwhile
         return [locations.get(extent, UNKNOWN_EXTENT) for extent in extents]
@@ -128,15 +131,6 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
     async def get_server_host(self, server_name: str) -> str:
         return server_name.partition(":/")[0]
 
-    def _get_shard_mount(self) -> Path:
-        return Path(self.options.shard_mount or self.mounts[0])
-
-    async def _are_holes_reliable(self, volume: GlusterVolume) -> bool:
-        """Return whether a shard that is not found was never created."""
-        return volume.shard_size is not None and await run_in_thread(
-            lambda: reaches_all_replica_sets(self._get_shard_mount(), volume)
-        )
-
     def _require_planned_volume(self, mount: Path) -> GlusterVolume:
         volume, planned_bricks = require_volume(mount), self.context.spec.server_names
         if set(volume.bricks).isdisjoint(planned_bricks):
@@ -150,20 +144,49 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
         bricks = _find_bricks(volume, self.mounts[0] / path)
         return ExtentLocation(bricks, key=path if volume.shard_size else "")
 
-    def _locate_extent(self, volume: GlusterVolume, extent: ExtentId) -> ExtentLocation:
-        path = self.context.spec.layout.get_path(extent.file_index)
-        if extent.extent_index == 0:
-            return self._locate_first_shard(volume, path)
-        gfid = os.getxattr(self.mounts[0] / path, _GFID_ATTRIBUTE).rstrip(b"\0").decode()
-        key = f"{_SHARD_DIRECTORY}/{gfid}.{extent.extent_index}"
-        mount = self._get_shard_mount()
+    async def _locate_later_shards(
+        self, volume: GlusterVolume, extents: Sequence[ExtentId]
+    ) -> dict[ExtentId, ExtentLocation]:
+        get_path = self.context.spec.layout.get_path
+        gfids = await query_in_threads(
+            lambda file_index: _read_gfid(self.mounts[0] / get_path(file_index)),
+            {extent.file_index for extent in extents},
+        )
+        names = {
+            f"{gfids[extent.file_index]}.{extent.extent_index}": extent
+            for extent in extents
+            if extent.file_index in gfids
+        }
+        mount = Path(self.options.shard_mount or self.mounts[0])
+        locations = await _locate_shards(volume, mount, list(names))
+        return {names[name]: location for name, location in locations.items()}
+
+
+async def _locate_shards(
+    volume: GlusterVolume, mount: Path, names: Sequence[str]
+) -> dict[str, ExtentLocation]:
+    """Leave out the shards whose location is unknown."""
+
+    def locate_shard(name: str) -> ExtentLocation:
         try:
-            return ExtentLocation(_find_bricks(volume, mount / key), key=key)
+            bricks = _find_bricks(volume, mount / _SHARD_DIRECTORY / name)
         except PermissionError as error:
             raise OSError(_SHARD_MOUNT_ADVICE) from error
         except FileNotFoundError:
-            (mount / path).stat()  # raises if `mount` does not show the volume
             return HOLE_EXTENT
+        return ExtentLocation(bricks, key=f"{_SHARD_DIRECTORY}/{name}")
+
+    if len(volume.replica_sets) == 1:  # then no lookup is needed
+        return {name: locate_shard(name) for name in names}
+    was_reachable = await run_in_thread(lambda: reaches_all_replica_sets(mount, volume))
+    locations = await query_in_threads(locate_shard, names)
+    if was_reachable and await run_in_thread(lambda: reaches_all_replica_sets(mount, volume)):
+        return locations
+    return {name: location for name, location in locations.items() if location != HOLE_EXTENT}
+
+
+def _read_gfid(path: Path) -> str:
+    return os.getxattr(path, _GFID_ATTRIBUTE).rstrip(b"\0").decode()
 
 
 def _get_brick_path(brick: str) -> Path:
