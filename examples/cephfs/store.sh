@@ -44,6 +44,9 @@ bluestore_block_size = $((2 << 30))
 osd_objectstore_fuse = true
 # By default an OSD exits when it has been marked down six times in ten minutes.
 osd_max_markdown_count = 1000
+# By default a recovery is throttled, and can take longer than the scenarios' heal window.
+osd_max_backfills = 16
+osd_recovery_sleep_hdd = 0
 EOF
   monmaptool --create --fsid "$cluster_id" --addv a "[v2:$ADDRESS:3300]" "$WORK/monmap"
   ceph-mon --id a --mkfs --monmap "$WORK/monmap"

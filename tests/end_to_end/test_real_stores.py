@@ -56,10 +56,15 @@ def verify_changed_byte_on_brick(directory, brick_number):
 @pytest.mark.parametrize("store_name", ["gluster", "moosefs", "cephfs"])
 def test_store_passes_generated_kills_and_pauses_while_it_rebalances(request, tmp_path, store_name):
     if enter_store(request, store_name, REBALANCE_INTERVAL=5):
-        verdict = run_example(tmp_path, store_name, "kills", duration="30s")
-        assert {"kill", "pause"} <= {
-            item["action"] for item in verdict["faults"] if item["confirmed"]
-        }
+        # The run has time for one sequence per replica set, which may draw only one of the actions.
+        listed = [
+            {"at": "22s", "action": "kill", "nodes": [1], "duration": "2s"},
+            {"at": "26s", "action": "pause", "nodes": [2], "duration": "2s"},
+        ]
+        verdict = run_example(tmp_path, store_name, "kills", duration="30s", faults=listed)
+        confirmed = [fault for fault in verdict["faults"] if fault["confirmed"]]
+        assert {"kill", "pause"} <= {fault["action"] for fault in confirmed}
+        assert any(fault["sequence_id"] for fault in confirmed)
 
 
 @pytest.mark.parametrize(
