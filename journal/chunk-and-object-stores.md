@@ -34,3 +34,5 @@ would get old bytes, so they take a lock. The kernel also caches the size, so th
 | `late_heal` on CephFS | Ours. The missing copy was blamed on the server that an earlier rebalance had removed, with its earlier deadline. The deadline is now the latest of all servers |
 | The final audit of a failed MooseFS run had not ended after 14 minutes | Ours. The store kept moving chunks, and each new copy of reported damage got a heal window |
 | `pass` in six runs with `cluster.force-migration on`, while a plain script lost 1 to 4 writes per run | We suspected that the load overwrote the losses. A wrapper that read each block before its write found none in 37,000 writes. A file that migrates gets few of the load's writes, so the race is just rare. One of the next four runs had 3 `lost_write` |
+| `replica_mismatch` on CephFS after a power loss | True, but no defect. Ceph's log showed a throttled recovery of about 70 s, and the window was 25 s |
+| `corrupt_block` in scripted files on CephFS | True. A first plain script, with one byte value per write, saw nothing. With bytes that encode their offset, it saw data at wrong offsets |

@@ -64,10 +64,13 @@ create_brick() (
 # has_migration_ended ARGUMENT...: the arguments of `gluster volume`, without "status".
 has_migration_ended() { [[ $(gluster volume "$@" status) =~ completed|failed\ |stopped ]]; }
 
+# A migration sometimes never ends. Its callers then stop it.
+wait_for_migration() { timeout 45 store wait_until has_migration_ended "$@"; }
+
 # A fault can make a rebalance fail, and can leave it marked as running.
 run_rebalance() {
   gluster --mode=script volume rebalance v stop >/dev/null 2>&1 || true
-  gluster volume rebalance v start force && wait_until has_migration_ended rebalance v &&
+  gluster volume rebalance v start force && wait_for_migration rebalance v &&
     [[ $(run_gluster volume rebalance v status | tee /dev/stderr) == *completed* ]]
 }
 
@@ -89,7 +92,7 @@ command_drain_bricks() {
   local first=$(($1 / 3 * 3)) number bricks=()
   for number in $first $((first + 1)) $((first + 2)); do bricks+=("$(get_server_name $number)"); done
   run_gluster volume remove-brick v "${bricks[@]}" start
-  wait_until has_migration_ended remove-brick v "${bricks[@]}"
+  wait_for_migration remove-brick v "${bricks[@]}" || true
   run_gluster volume remove-brick v "${bricks[@]}" stop
 }
 
