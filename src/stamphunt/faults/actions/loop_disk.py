@@ -1,9 +1,11 @@
 """A node's data directory as an ext4 file system in a sparse image. All functions block."""
 
+import contextlib
 import fcntl
 import os
 import struct
 import tempfile
+import time
 from functools import cache
 from pathlib import Path
 
@@ -23,6 +25,8 @@ _SLACK_FACTOR = 4  # an image is sparse, so unused space costs nothing
 # FS_IOC_SHUTDOWN with FS_SHUTDOWN_FLAGS_NOLOGFLUSH: ioctl_xfs_goingdown(2), which ext4 shares.
 _SHUTDOWN_REQUEST = 0x8004587D
 _FLUSH_NOTHING = struct.pack("I", 2)
+_UNMOUNT_RETRY_COUNT = 20
+_UNMOUNT_RETRY_SECONDS = 0.1
 
 
 def compute_image_size(spec: RunSpec, role: Role) -> int:
@@ -97,7 +101,14 @@ class LoopDisk:
             fcntl.ioctl(descriptor, _SHUTDOWN_REQUEST, _FLUSH_NOTHING)
         finally:
             os.close(descriptor)
-        run_command(["umount", str(self._directory)])
+        # A child that another thread has forked shares `descriptor` until its exec.
+        for _ in range(_UNMOUNT_RETRY_COUNT):
+            with contextlib.suppress(FaultError):
+                run_command(["umount", str(self._directory)])
+                break
+            time.sleep(_UNMOUNT_RETRY_SECONDS)
+        else:
+            run_command(["umount", str(self._directory)])
         self.mount()
 
 
