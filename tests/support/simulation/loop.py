@@ -8,6 +8,25 @@ import itertools
 CURRENT_PROCESS = contextvars.ContextVar("current_process", default=None)
 
 
+class _NumberedHash:
+    """Sets of tasks are iterated in hash order, which must not depend on memory addresses."""
+
+    def __init__(self, *arguments, loop, **options):
+        self._number = loop.take_number()
+        super().__init__(*arguments, loop=loop, **options)
+
+    def __hash__(self):
+        return self._number
+
+
+class _NumberedFuture(_NumberedHash, asyncio.Future):
+    pass
+
+
+class _NumberedTask(_NumberedHash, asyncio.Task):
+    pass
+
+
 class Process:
     def __init__(self, loop, name):
         self._loop = loop
@@ -68,11 +87,14 @@ class SimulatedLoop(asyncio.AbstractEventLoop):
         heapq.heappush(self._timers, (when, next(self._sequence), handle))
         return handle
 
+    def take_number(self):
+        return next(self._sequence)
+
     def create_future(self):
-        return asyncio.Future(loop=self)
+        return _NumberedFuture(loop=self)
 
     def create_task(self, coroutine, *, name=None, context=None):
-        task = asyncio.Task(coroutine, loop=self, name=name, context=context)
+        task = _NumberedTask(coroutine, loop=self, name=name, context=context)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task

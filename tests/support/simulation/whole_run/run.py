@@ -138,6 +138,8 @@ class SimulatedRun:
             logging.exception("the simulation failed")
             violation = f"the run did not end: {error!r} in the step {self._step}"
         verdict = read_verdict(self._directory)
+        if verdict.finding_count > self._has_wrong_data():
+            violation = "a false finding"
         return SimulationResult(
             self._plan,
             violation,
@@ -171,14 +173,14 @@ class SimulatedRun:
             await asyncio.sleep(self._random.uniform(0.5, 3))
             self._store.move_extents(1)
 
+    def _has_wrong_data(self):
+        return self._store.has_shown_defect and self._plan.defect != "read_only"
+
     def _find_violation(self):
-        verdict, store = read_verdict(self._directory), self._store
-        has_wrong_data = store.has_shown_defect and self._plan.defect != "read_only"
-        if verdict.finding_count > has_wrong_data:
-            return "a false finding"
+        verdict = read_verdict(self._directory)
         # A client's observation must be reported. Stored damage may stay beyond the audit's reach.
         outcomes = ("fail", "pending") if self._plan.defect == "flipped_bit" else ("fail",)
-        if has_wrong_data and verdict.verdict not in outcomes:
+        if self._has_wrong_data() and verdict.verdict not in outcomes:
             return "the defect was missed"
         if self._plan.defect == "read_only" and verdict.verdict == "pass":
             return "a store that accepts no write passed"
