@@ -47,6 +47,11 @@ first 50, 6 were `inconclusive` because block requests timed out. The next 40, o
 | GlusterFS with full bricks | Refused appends extend the file |
 | CephFS, ceph-fuse 16.2.15 | A read through a second mount returns newly appended bytes at the read's own offset. `examples/append_and_read.py` confirms it in 43 of 246 reads, against 0 of 1,049 on MooseFS |
 
+One finding is open. In 1 of 4 runs on MooseFS without faults, a writer's own read returned 6 bytes of a
+file that it had just extended to 2,383 through the same descriptor. That needs no order between hosts,
+so a stale size in the client is the likely cause. A separate program with concurrent readers did not
+reproduce it in 5,141 reads, so it is not confirmed.
+
 ## Wrong guesses
 
 - The rule equalled the exhaustive model at once, and still gave five wrong passes on independently
