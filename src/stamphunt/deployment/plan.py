@@ -4,6 +4,7 @@ import ipaddress
 import secrets
 import socket
 from collections import Counter
+from pathlib import Path
 
 from msgspec import structs
 
@@ -23,6 +24,7 @@ from stamphunt.targets.registry import load_adapter
 
 _PORTS_PER_PROCESS = 2
 _LOCAL_PORT_COUNT = 32
+_EPHEMERAL_PORTS_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 _LOCAL_NODE_BITS = 12
 
 
@@ -127,9 +129,16 @@ def assign_local_endpoints(spec: RunSpec) -> RunSpec:
 
 
 def _find_free_ports(host: str) -> int:
-    """Return the first of a range of ports, below the ephemeral ones, that nothing listens on."""
+    """Return the first of a range of ports that nothing listens on.
+
+    It avoids the ephemeral ports, which an outgoing connection may take at any time.
+    """
+    first_ephemeral, last_ephemeral = map(int, _EPHEMERAL_PORTS_PATH.read_text().split())
+    ports = range(2000, 65536 - _LOCAL_PORT_COUNT)
+    ephemeral = range(first_ephemeral - _LOCAL_PORT_COUNT, last_ephemeral + 1)
+    candidates = [port for port in ports if port not in ephemeral] or ports
     for _ in range(100):
-        first_port = 10000 + secrets.randbelow(20000)
+        first_port = secrets.choice(candidates)
         try:
             for port in range(first_port, first_port + _LOCAL_PORT_COUNT):
                 socket.create_server((host, port)).close()
