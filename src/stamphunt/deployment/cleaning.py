@@ -22,6 +22,7 @@ from stamphunt.runtime.disk import Disk
 from stamphunt.targets.protocol import Target
 from stamphunt.targets.registry import load_adapter
 from stamphunt.transport.credentials import TOKEN_FILE, Credentials
+from stamphunt.workload.spool.revision import remove_all_revisions
 
 _REMOVAL_TIMEOUT_SECONDS = 3600.0
 _REPLY_TIMEOUT_SECONDS = 60.0
@@ -74,6 +75,7 @@ def clean_machine(run: MachineRun) -> None:
     if run.spec.machine_indexes["client"][0] == run.index:
         asyncio.run(_remove_store_files(run))
     _remove_node_data(run.directory)
+    remove_all_revisions(run.spec)
 
 
 def _check_faults_are_undone(machine_directory: Path) -> None:

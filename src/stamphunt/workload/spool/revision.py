@@ -7,6 +7,7 @@ issued. Shared memory lasts as long as a spool is trusted, and no snapshot of a 
 import contextlib
 import mmap
 import os
+import shutil
 from pathlib import Path
 
 from stamphunt.model.run import RunSpec
@@ -51,3 +52,9 @@ def remove_revision(spec: RunSpec, writer: int) -> None:
     path.unlink(missing_ok=True)
     with contextlib.suppress(OSError):  # it is not empty
         path.parent.rmdir()
+
+
+def remove_all_revisions(spec: RunSpec) -> None:
+    """Remove what an interrupted run has left on this machine."""
+    for host_index in range(spec.get_node_count("client")):
+        shutil.rmtree(_get_directory(spec, host_index), ignore_errors=True)
