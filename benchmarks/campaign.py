@@ -43,7 +43,11 @@ def run_trial(labels, settings, work_directory):
         verdict = json.loads((directory / "run" / "verdict.json").read_text())
         result |= {key: verdict[key] for key in ("verdict", "finding_count", "seconds")}
         result |= verdict["counts"] | verdict["timings"]
-        result["faults"] = [(event["role"], event["action"]) for event in verdict["faults"]]
+        result["faults"] = [
+            (event["role"], event["action"])
+            for event in verdict["faults"]
+            if event["action"] != "stall"
+        ]
         if labels["campaign"] == "bugs":
             result |= score_run(directory / "run")
         is_failure_expected = labels["campaign"] == "bugs" and verdict["finding_count"]

@@ -70,3 +70,10 @@ seed may omit the action that they need, and catch those that need large offsets
 | Seed 1 happened to draw the longest outages and half of the actions | Seed 1 has the first choice of every table | Not measured alone |
 
 The second and third changes were made together, so their results are not separate.
+
+## The unseen half
+
+The tuning did not carry over. A campaign caught 24 of the 26 seen mutants, and about two thirds of the
+unseen ones. Three survivors need damage inside the blocks that a heal copies, a kind that no seen mutant
+had. The next things to try are damage aimed at the blocks written during the previous step, partitions
+that separate a server from its peers but not from the clients, and delayed messages.
