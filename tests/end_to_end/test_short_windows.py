@@ -27,7 +27,7 @@ def assert_stale_reads_are_reported(calls, reported):
     print(f"{len(missed)} of {len(stale_reads)} stale reads were not reported")
     assert len(probe_reads) >= 20
     assert probe_reads.isdisjoint(missed)
-    assert len(missed) <= 0.03 * len(stale_reads)
+    assert len(missed) <= 0.01 * len(stale_reads)
 
 
 def run_with_defect(directory, settings, **options):

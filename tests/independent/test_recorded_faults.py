@@ -11,6 +11,8 @@ from tests.independent.store import DirectoryStore
 
 ALL_CHECKERS = [0, 1, 2]
 
+# A server fault within 5 s of a client host's loss may not count as tested. So a schedule with such
+# a loss ends with one more server fault.
 SCHEDULES = {
     "history_nodes": [
         make_fault(1, "kill", "checker", [0]),
@@ -28,6 +30,7 @@ SCHEDULES = {
         # Nothing is written during the faults above, and a pass needs a server fault under writes.
         make_fault(5, "kill", "server", [4], 2.5),
         make_fault(6, "power_loss", "checker", ALL_CHECKERS),
+        make_fault(10, "kill", "server", [1], 2),
     ],
     "clients_and_coordinator": [
         make_fault(1, "kill", "client", [0], process="relay"),
@@ -38,6 +41,7 @@ SCHEDULES = {
         make_fault(5.5, "wipe_disk", "client", [1]),
         make_fault(6, "kill", "coordinator", [0]),
         make_fault(0, "kill", "coordinator", [0], phase="final_audit"),
+        make_fault(13, "kill", "server", [1], 2),
     ],
     "partitions": [
         make_fault(1, "partition", "checker", [0], 1.5, direction="outbound"),
@@ -54,7 +58,8 @@ def test_reference_store_passes_with_a_complete_history(tmp_path, name):
     if name == "partitions" and (os.geteuid() or not shutil.which("nft")):
         pytest.skip("partitions need root and nftables")
     with RecordedRun(tmp_path) as run:
-        run.start_scenario({"faults": SCHEDULES[name]})
+        seconds = max(8, *(fault["at"] + fault["duration"] for fault in SCHEDULES[name]))
+        run.start_scenario({"duration": seconds, "faults": SCHEDULES[name]})
         run.check_passing_run()
     injected = {(fault["action"], fault["role"]) for fault in run.verdict["faults"]}
     assert injected >= {(fault["action"], fault["role"]) for fault in SCHEDULES[name]}
