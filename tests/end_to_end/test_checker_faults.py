@@ -47,7 +47,10 @@ CASES = [
         [
             create_fault("checker", "wipe_disk", [1], "2s", "1s"),
             create_fault("checker", "kill", [0], "7s", "forever"),
+            # The earlier server faults are too close to a host's loss to count as tested.
+            create_fault("server", "kill", [1], "13s"),
         ],
+        duration="15s",
     ),
     create_case("history-disk-full", [create_fault("checker", "fill_disk", [1], "1s", "6s")], True),
     create_case("power-loss-emulated", [create_fault("checker", "power_loss", [0, 1, 2], "3s")]),

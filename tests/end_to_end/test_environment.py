@@ -46,7 +46,8 @@ def test_full_output_directory_is_named_without_a_traceback(request, tmp_path, p
             time.sleep(0.05)
     output = run.log_path.read_text()
     assert run.process.returncode in (2, 4), output
-    assert "No space left on device" in output and "Traceback" not in output, output
+    assert "No space left on device" in output or "disk is full" in output, output  # from SQLite
+    assert "Traceback" not in output, output
 
 
 def test_read_only_output_directory_is_named_without_a_traceback(request, tmp_path):

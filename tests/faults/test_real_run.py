@@ -26,8 +26,10 @@ def test_every_action_on_every_role_ends_with_pass(tmp_path):
         for number, action in enumerate(ACTIONS)
         for role, offset in (("server", 0), ("checker", 0.5), ("client", 1), ("coordinator", 2))
     ]
+    # The other server faults are close to a client host's loss, so they may not count as tested.
+    faults.append({"action": "kill", "role": "server", "at": 21, "duration": 0.7})
     with Run(tmp_path) as run:
-        run.start_scenario({"duration": "20s", "disk_faults": "real", "faults": faults})
+        run.start_scenario({"duration": "23s", "disk_faults": "real", "faults": faults})
         verdict = run.wait_for_verdict("pass")
     planned = [event for event in verdict["faults"] if event["planned"]]
     assert sorted((event["action"], event["role"]) for event in planned) == sorted(

@@ -216,8 +216,10 @@ class LoadHarness:
     def __init__(self, directory, scenario, contract):
         relays = [f"relay-{index}" for index in range(scenario.workload.host_count)]
         self.scanners = [f"scanner-{index}" for index in range(6)]  # not started by default
+        # After a slow reply from CLOCK_PROCESS, a relay tries the other judges.
+        judges = [f"judge-{index}" for index in range(scenario.checker.node_count)]
         self.spec = create_spec(
-            [COORDINATOR, CLOCK_PROCESS, *relays, *self.scanners], scenario, contract, 6
+            [COORDINATOR, *judges, *relays, *self.scanners], scenario, contract, 6
         )
         self.open_replica = None  # the scanners' adapter method
         self.journal = ScriptedJournal()
