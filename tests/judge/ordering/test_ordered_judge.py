@@ -6,6 +6,7 @@ import pytest
 
 from stamphunt.judge.operation_index.operations import OperationFinder
 from stamphunt.judge.ordering.proof import compute_order_proof
+from stamphunt.judge.ordering.rows import concatenate_rows
 from stamphunt.model.findings import FindingKind
 from stamphunt.model.histogram import get_percentile_ms
 from stamphunt.model.records import RecordKind
@@ -179,6 +180,19 @@ async def test_a_write_whose_outcome_is_lost_may_have_been_issued(tmp_path, caus
     assert judge.violations == []
     assert judge.get_legal_stamps(2) == [0, stamp]
     assert judge.ordered.stage.get_status().operations_without_outcome == 2
+
+
+async def test_closing_a_writer_ends_exactly_the_writes_that_it_has_planned(tmp_path):
+    log = ScriptedLog()
+    closed, live = log.hosts
+    live.plan_write(1)
+    log.add_control(RecordKind.WRITER_CLOSED, 0.1, max(closed.writer, live.writer) + 1)
+    stamp = closed.plan_write(2)
+    log.add_control(RecordKind.WRITER_CLOSED, 0.2, closed.writer)
+    log.ship_records(0.25, 0.5, 0.75)
+    judge = LogJudge(concatenate_rows(log.appends), tmp_path, "linearizable")
+    await judge.apply_records()
+    assert [judge.get_legal_stamps(address) for address in (1, 2)] == [[0], [0, stamp]]
 
 
 async def test_a_missing_outcome_is_lost_history(tmp_path):

@@ -17,7 +17,7 @@ from stamphunt.judge.ordering import (
 from stamphunt.judge.ordering.batch_format import LogView
 from stamphunt.judge.ordering.stage_state import NEVER, StageArrays
 from stamphunt.model import histogram
-from stamphunt.model.arrays import RecordArray
+from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.model.content import SEQUENCE_BITS
 from stamphunt.model.records import (
     FLAG_HAS_PAYLOAD,
@@ -171,14 +171,19 @@ def _ends_operations(state: StageArrays, log: LogView, index: int) -> bool:
 
 
 @subroutine
-def _end_operations(state: StageArrays, log: LogView, index: int) -> None:
-    """End the open operations of the record's host, or else of its writer."""
-    host, writer = _get_host(log, index), log.records[index]["content"]
-    read_delay = operations.ABANDONED_READ_NANOSECONDS if host >= 0 else 0
+def _end_host_operations(state: StageArrays, host: int) -> None:
     for operation in state.operations:
-        key = operation["key"]
-        if key and (operation["host"] == host if host >= 0 else key >> SEQUENCE_BITS == writer):
-            operations.end_unreported(state, operation, read_delay)
+        if operation["key"] and operation["host"] == host:
+            operations.end_unreported(state, operation, operations.ABANDONED_READ_NANOSECONDS)
+
+
+@concurrent_kernel
+def _index_by_writer(table: RecordArray) -> tuple[Int64Array, Int64Array]:
+    """Return the writers of the open operations, ascending, and each one's row in `table`."""
+    rows = np.nonzero(table["key"])[0]
+    writers = table["key"][rows] >> SEQUENCE_BITS
+    order = np.argsort(writers, kind="mergesort")
+    return writers[order], rows[order]
 
 
 @subroutine
@@ -212,13 +217,23 @@ def ingest_records(
     """
     state.totals[0]["required_event_count"] = 0
     index = 0
+    # Thousands of writers are closed together after the load, so they share one index.
+    writers, rows, is_indexed = np.empty(0, np.int64), np.empty(0, np.int64), False
     while index < len(log.records):
         kind, length = log.records[index]["kind"], _get_length(log, index)
         if index + length > len(log.records) or not _has_capacity(state, log, index, length):
             break
         if _ends_operations(state, log, index):
             first_event = state.totals[0]["event_count"]
-            _end_operations(state, log, index)
+            if _get_host(log, index) >= 0:
+                _end_host_operations(state, _get_host(log, index))
+            else:
+                if not is_indexed:
+                    writers, rows = _index_by_writer(state.operations)
+                writer, is_indexed = log.records[index]["content"], True
+                start, end = np.searchsorted(writers, writer), np.searchsorted(writers, writer + 1)
+                for row in rows[start:end]:
+                    operations.end_unreported(state, state.operations[row], 0)
             # The order of a hash table's rows depends on its past sizes.
             events = state.events[first_event : state.totals[0]["event_count"]]
             order = np.argsort(events["address"].copy(), kind="mergesort")
@@ -228,6 +243,7 @@ def ingest_records(
             _join_host(state, log.batches[index], log_position + index)
         if kind == RecordKind.BATCH.value:
             _apply_batch(state, log, index, log_position, decoded)
+            is_indexed = False
         elif kind == RecordKind.WATERMARK.value:
             _apply_watermark(state, log.watermarks[index], log_position + index)
             is_dropped = log.watermarks[index]["is_last"] != 0
