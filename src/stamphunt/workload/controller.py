@@ -43,6 +43,7 @@ from stamphunt.workload.statistics import add_packed_histogram
 _TICK_SECONDS = 0.02
 _MAX_FAILED_ADDRESS_COUNT = 256
 _REFRESH_INTERVAL_SECONDS = 0.2  # of the control, while the timeline does not change
+_REFRESH_PAUSE_FACTOR = 6  # of a refresh's CPU time, which grows with the replica sets and stalls
 _MAX_SYNC_GAP_SECONDS = 2 * SYNC_INTERVAL_SECONDS
 _STATUS_POLL_SECONDS = 0.05  # while waiting for the relays
 
@@ -96,9 +97,11 @@ class LoadController:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._placements.run())
             while True:
+                cpu_seconds = time.thread_time()
                 self._refresh_control()
                 revision = self._faults.health.revision
                 deadline = time.monotonic() + _REFRESH_INTERVAL_SECONDS
+                await asyncio.sleep(_REFRESH_PAUSE_FACTOR * (time.thread_time() - cpu_seconds))
                 while revision == self._faults.health.revision and time.monotonic() < deadline:
                     await asyncio.sleep(_TICK_SECONDS)
 
@@ -188,6 +191,9 @@ class LoadController:
             steering=self._policy.compute_steering(sorted(self._quarantine_expiries)),
             faults=self._policy.compute_fault_state(),
         )
+        self._publish_control(control)
+
+    def _publish_control(self, control: RelayControl) -> None:
         if control != self._control or not control.version:
             self._control = structs.replace(control, version=_create_token())
             self._end_polls()
@@ -226,7 +232,8 @@ class LoadController:
             if address in expiries or len(expiries) < MAX_QUARANTINED_BLOCKS:
                 expiries[address] = time.monotonic() + QUARANTINE_LEASE_SECONDS
         if len(expiries) > previous_count:
-            self._refresh_control()
+            steering = structs.replace(self._control.steering, quarantined=sorted(expiries))
+            self._publish_control(structs.replace(self._control, steering=steering))
 
     def _add_counts(self, host_index: int, counts: LoadCounts) -> None:
         self._interval.add_counts(host_index, counts)
