@@ -278,3 +278,63 @@ No run had a false or a missing finding, or lost a record.
 | `require_root` replaces a mark | Yes as root with namespaces. It also skips where `unshare` is refused |
 | The assertion on `key_filter` is gone | The parameter is gone |
 | All others | They add cases or assertions, or follow a rename |
+
+## The check after the redesign of ordering
+
+Operations are now ordered by measured times, results wait in spools, placement may move, and files
+may grow and move. Another model, which had written none of that, repeated the check. It wrote its
+stores and adapters from the manual and the adapter protocol. It then read the source to find causes,
+and made some of the fixes below itself.
+
+### Changes to the oracle
+
+| Promise | Earlier check | Check now |
+|---|---|---|
+| An intent precedes its write | Every request has an `invoke` | Every write has one. Reads have no intents any more |
+| No result is lost | A killed client may lack its last results in each file. Late replies are exempt | It may lack only those of its last callback, and no reply is exempt. The earlier rule remains where a fault destroys the spool |
+| Every read is judged | It is in the export | The same, or `block_reads_judged` accounts for it, because the export omits the slow path |
+| The closing probes change nothing | None | Each rewrite has the content that was just read |
+
+| Changed test | Was it wrong? | Is the replacement as strict? |
+|---|---|---|
+| `max_error_fraction = 0.2` for the directory store | Yes. That store fails 3.5% of its writes on purpose, and the limit is new | Yes. There was no limit before |
+| The heal window counts from the last write of a client | Yes. The closing probes write after the audit | Not by itself: any other session could have written anything. `find_unplanned_writes` closes that gap |
+| `test_short_windows` accepted 97% of the stale reads | No. Defect 6 below caused misses | No. It requires 99% again |
+| It accepts a finding on either of two overlapping writes | Yes. Two reads can be illegal only together | Yes |
+| Two schedules end with one more server fault | Yes. A server fault near the loss of a client host no longer counts | Every earlier fault and assertion remains. Nobody else has reviewed this change |
+
+### New stores
+
+`tests/independent/stores/` has 24 correct stores and 51 defective ones. Each is a small subclass of
+one store in memory, behind TCP. A defective store records where it broke its contract, and a finding
+anywhere else is an error. The stores were written before any was run. On the first run, 65 of the 75
+verdicts were right.
+
+```sh
+python -m tests.independent.stores.runs DIR --jobs 6   # 5 minutes on 8 cores
+python -m tests.independent.windows DIR                # stale reads against true times
+```
+
+| | Defect | Shown by | Cause and fix |
+|---|---|---|---|
+| 5 | False findings after a client host came back with an old disk | 4 of 16 cluster seeds | An old spool called issued writes `not_issued`. Spools now have a revision outside the disk |
+| 6 | 7 of 18 stale reads were missed at 0.2 ms, and 21 of 710 at 2 ms | `windows` | `ThreadedSession` read the clock tens of microseconds away from the call |
+| 7 | False findings on a copy that moves away and back without a version | `BriefMoves` | One read between two queries was taken as proof. There are now up to 32. That makes the error unlikely, not impossible |
+| 8 | `pass` with an extent, or all data files, read-only for good | Two stores | The closing probes wrote only the probe file. They now include data files and the blocks of failed writes |
+| 9 | `pass` after the read-back damaged a replica | `LargeReadsDamageCopy` | Nothing was compared after it. Now a sample is; a second full pass would double the audit |
+| 10 | `pass` for scripted files with too few copies, with diverged copies or no name after a failed step, or listed twice | Five stores | Each was an absent check |
+| 11 | `lost_write` blamed stored bytes that were right | `ExposesRefusedWrites` | A read of a refused write made that write the expected content. It is now a `stale_read` that says so |
+| 12 | `inconclusive` after a partition of a client host | A test | The host could not hear of its own fault, so its errors counted as outside faults |
+| 13 | `inconclusive` after two simultaneous power losses | Seed 9210 | `umount` found the directory busy, probably through a forked child. It is retried |
+
+The tenth wrong verdict was the store's own error: its one damaged range was overwritten. It now
+damages 30 blocks.
+
+### Wrong guesses
+
+- The oracle first judged each read alone, and called up to 614 findings of a run false. Each of
+  those kinds needs two reads: they order overlapping writes in opposite ways, or one returns a write
+  before a later write begins. Such a finding can name the read that was right, and says so.
+- `VeryLateReplies` got `late_write` once its clients were killed. The findings were right: its calls
+  outlast a `late_write_window` of 3 s. It now declares 10 s.
+- Reads were missing from the export in three seeds. The verdict's count showed that all were judged.
