@@ -299,7 +299,7 @@ and made some of the fixes below itself.
 |---|---|---|
 | `max_error_fraction = 0.2` for the directory store | Yes. That store fails 3.5% of its writes on purpose, and the limit is new | Yes. There was no limit before |
 | The heal window counts from the last write of a client | Yes. The closing probes write after the audit | Not by itself: any other session could have written anything. `find_unplanned_writes` closes that gap |
-| `test_short_windows` accepted 97% of the stale reads | No. Defect 6 below caused misses | No. It requires 99% again |
+| `test_short_windows` accepted 97% of the stale reads | Only at 0.2 ms. Defect 6 below caused other misses | No. It requires 99% again. At 0.2 ms, that leaves out the reads within 10 µs of the acknowledgement, and 97% holds for all. Its minimum sample is 100 stale reads, because a loaded machine made too few of one kind |
 | It accepts a finding on either of two overlapping writes | Yes. Two reads can be illegal only together | Yes |
 | Two schedules end with one more server fault | Yes. A server fault near the loss of a client host no longer counts | Every earlier fault and assertion remains. Nobody else has reviewed this change |
 
@@ -326,15 +326,57 @@ python -m tests.independent.windows DIR                # stale reads against tru
 | 11 | `lost_write` blamed stored bytes that were right | `ExposesRefusedWrites` | A read of a refused write made that write the expected content. It is now a `stale_read` that says so |
 | 12 | `inconclusive` after a partition of a client host | A test | The host could not hear of its own fault, so its errors counted as outside faults |
 | 13 | `inconclusive` after two simultaneous power losses | Seed 9210 | `umount` found the directory busy, probably through a forked child. It is retried |
+| 14 | `inconclusive` because "4 of 4" writes outside faults failed | The test of random kills | Dense faults left one request to judge by. The limit now applies to at least 500 blocks |
 
 The tenth wrong verdict was the store's own error: its one damaged range was overwritten. It now
 damages 30 blocks.
 
 ### Wrong guesses
 
-- The oracle first judged each read alone, and called up to 614 findings of a run false. Each of
-  those kinds needs two reads: they order overlapping writes in opposite ways, or one returns a write
+- The oracle first judged each read alone, and called up to 614 findings of a run false. All that were
+  examined need two reads: they order overlapping writes in opposite ways, or one returns a write
   before a later write begins. Such a finding can name the read that was right, and says so.
 - `VeryLateReplies` got `late_write` once its clients were killed. The findings were right: its calls
   outlast a `late_write_window` of 3 s. It now declares 10 s.
 - Reads were missing from the export in three seeds. The verdict's count showed that all were judged.
+- The export had 591 more failed writes than the verdict. They were the withdrawn plan of a dropped
+  host, and none had been issued.
+
+### Results
+
+Stale reads that were not reported, on 8 cores, after the fix of defect 6. The runs have 1,000 block
+writes/s, a `ThreadedSession`, and either stale reads or dropped writes. Every run gave `fail`.
+
+| Window in ms | Stale reads | Missed | Reported | Worst run |
+|---|---|---|---|---|
+| 0.2 | 1,734 | 29 | 98.3% | 95.9% |
+| 0.5 | 2,859 | 12 | 99.6% | 99.4% |
+| 1 | 7,678 | 6 | 99.92% | 99.5% |
+| 2 | 18,712 | 21 | 99.89% | 99.2% |
+| 10 | 9,570 | 4 | 99.96% | 99.9% |
+| 100 | 29,838 | 2 | 99.99% | 99.98% |
+
+The goal of 99% is missed at 0.2 ms. In the one run whose gaps were listed, all seven missed reads
+began within 5 µs of the acknowledgement, which is the cost of the Python calls around a timestamp.
+
+| Runs | Result |
+|---|---|
+| The 75 stores, three seeds, after the fixes | 225 of 225 right. Some defects end as `pending` or `inconclusive` |
+| The correct stores, two seeds, with faults of history nodes, client hosts and the coordinator | 46 of 48 passed. The other two are `VeryLateReplies` |
+| 12 stores on 10 separate machines, with delay, loss, steps of the wall clocks, pauses of up to 13 s and kills | 33 of 33 right |
+| Random faults on one machine | 88 of 96 met every check |
+| Random outages of a cluster, before the fix of defect 5 | 9 of 16. Four show that defect, and three the oracle's error about the slow path |
+| The same, after it | 36 of 40, and no false finding |
+
+| Other random runs that missed a check | Cause |
+|---|---|
+| 4 | `inconclusive`: the faults left less than a quarter of the load |
+| 3 | `inconclusive`: every server fault was near the loss of a client host |
+| 1 | Defect 13 |
+| 1 | `pass` with a warning of two faults that were never confirmed. The cause was not found |
+| 1 | A right finding had only `unreachable` replicas, probably because no client host could answer the placement query |
+| 1 | `inconclusive`: a client host was cut off for good just before the closing probes. They give up after 22 s, and a host counts as lost only after 30 s. Not fixed |
+| 1 | `inconclusive`: a journal segment had two members. One was destroyed while the other restarted, and the shard did not recover. Not examined further |
+
+Not checked: true times across separate machines, where the store's own record of its defects was
+the oracle; a reboot; and the full scale.

@@ -103,6 +103,11 @@ def test_shortfall_is_inconclusive_and_hides_no_finding(text):
     assert decide_verdict(SPEC, evidence) == ("fail", [group.describe_cause(), reason])
 
 
+def test_one_failed_request_between_dense_faults_is_no_shortfall():
+    evidence = change_part("load", outcomes_outside_faults=OutcomeCounts(writes_failed=4))
+    assert decide_verdict(SPEC, evidence)[0] == "pass"
+
+
 def test_unfinished_run_and_unreachable_replica_are_pending():
     assert decide_verdict(SPEC, structs.replace(EVIDENCE, phase="final_audit"))[0] == "pending"
     evidence = change_part("audit", pending_reasons=["server-1 is down"])

@@ -6,12 +6,21 @@ import pytest
 
 from tests.support.timed_store import TimedRun, find_contradicted_writes, find_illegal_reads
 
+# The Python calls between the store's timestamps and the checker's take this long at most. That is
+# more than 1% of a window of 0.2 ms.
+BLIND_SECONDS = 10e-6
+
 
 def list_contents(reads):
     return [(*read.location, read.stamp) for read in reads]
 
 
-def assert_stale_reads_are_reported(calls, reported):
+def is_in_blind_interval(read, calls):
+    writes = (call for call in calls if call.is_write and call.location == read.location)
+    return any(0 < read.begin - write.end < BLIND_SECONDS for write in writes)
+
+
+def assert_stale_reads_are_reported(calls, reported, max_missed_fraction=0.01):
     """The calls of one client's probe are ordered for certain. For other calls, a process that is
     descheduled between the store's timestamp and the checker's can hide the order.
     """
@@ -25,9 +34,11 @@ def assert_stale_reads_are_reported(calls, reported):
         if calls_by_block[read.location] == [(read.writer, kind) for kind in (True, True, False)]
     }
     print(f"{len(missed)} of {len(stale_reads)} stale reads were not reported")
-    assert len(probe_reads) >= 20
+    assert len(stale_reads) >= 100
     assert probe_reads.isdisjoint(missed)
-    assert len(missed) <= 0.01 * len(stale_reads)
+    distant = [read for read in missed if not is_in_blind_interval(read, calls)]
+    assert len(distant) <= 0.01 * len(stale_reads)
+    assert len(missed) <= max_missed_fraction * len(stale_reads)
 
 
 def run_with_defect(directory, settings, **options):
@@ -43,7 +54,7 @@ def test_stale_reads_are_reported_and_legal_reads_are_not(tmp_path, window, uses
     calls, reported = run_with_defect(
         tmp_path, settings, defect="stale_read", window_seconds=window, uses_threads=uses_threads
     )
-    assert_stale_reads_are_reported(calls, reported)
+    assert_stale_reads_are_reported(calls, reported, 0.03 if window < 0.001 else 0.01)
     assert reported <= set(
         list_contents(find_illegal_reads(calls) + find_contradicted_writes(calls))
     )

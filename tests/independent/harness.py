@@ -177,9 +177,11 @@ class RecordedRun(Run):
             assert_empty(oracle.find_unjournaled_store_writes(received, record, history))
         else:
             assert_empty(oracle.find_unconfirmed_fences(record, history))
+        issued_keys = {item.key for item in record.operations}
         counts = Counter(
             (event["f"], event["type"])
-            for events in oracle.index_events(history).values()
+            for key, events in oracle.index_events(history).items()
+            if key in issued_keys  # a dropped host's write that was never issued ends with `fail`
             for event in events.values()
         )
         assert self.verdict["counts"]["block_writes_acknowledged"] == counts["write", "ok"]

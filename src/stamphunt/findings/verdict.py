@@ -23,6 +23,7 @@ _PHASE_REASONS = {
     "heal_window": "the heal window has not passed",
     "final_audit": "the final audit has not finished",
 }
+_MIN_ERROR_SAMPLE_SIZE = 500  # blocks
 _MAX_LISTED_ERRORS = 20
 
 
@@ -149,11 +150,13 @@ def _list_load_shortfalls(
             f"only {issued_count:,} of {planned:,.0f} planned block writes were issued, "
             f"which is below verdict.min_load_fraction = {limits.min_load_fraction}"
         )
-    for noun, failed_count, count in (
-        ("writes", outside.writes_failed, outside.write_count),
-        ("reads", outside.reads_failed, outside.read_count),
+    for noun, failed_count, count, total_count in (
+        ("writes", outside.writes_failed, outside.write_count, issued_count),
+        ("reads", outside.reads_failed, outside.read_count, outcomes.read_count),
     ):
-        if failed_count > limits.max_error_fraction * count:
+        # Dense faults may leave so few blocks that one failed request would exceed the limit.
+        sample_size = max(count, min(total_count, _MIN_ERROR_SAMPLE_SIZE))
+        if failed_count > limits.max_error_fraction * sample_size:
             yield (
                 f"{failed_count:,} of {count:,} block {noun} outside faults and heal windows "
                 "failed or timed out, which exceeds "
