@@ -56,3 +56,12 @@ def test_kind_and_range(monkeypatch, expected_kind, data, expected_range):
     assert expected_range in (None, (finding.script.offset, finding.script.length))
     assert finding.found_bytes == data[finding.script.offset :][: finding.script.length]
     assert (build_finding_view(LAYOUT, finding).diff is None) == (len(data) > 515)
+
+
+def test_ambiguous_bytes_are_attributed_to_the_oldest_write():
+    write = ScriptStep(StepKind.WRITE, "0.a", 0, 100)
+    script = Script([ScriptStep(StepKind.CREATE, "0.a"), write, write])
+    content = ScriptContent(LAYOUT.run_id, SCRIPT_ID, script)
+    data = content.generate_bytes(ByteRun(0, 16, 2))
+    assert data == content.generate_bytes(ByteRun(0, 16, 3))
+    assert [piece.step_number for piece in content.encode_read(0, data).pieces] == [2]

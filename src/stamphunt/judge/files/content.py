@@ -73,7 +73,8 @@ class ScriptContent:
             for number, step in enumerate(steps, 1)
             if step.kind in WRITE_STEPS and step.offset < end and offset < step.end
         ]
-        origins = [ByteRun(offset, end, ZERO_STEP), *reversed(writes)]
+        # A short range can match several writes. Oldest first, because the newer may be unissued.
+        origins = [ByteRun(offset, end, ZERO_STEP), *writes]
 
         def identify_range(first: int, last: int) -> KnownBytes | bytes:
             part = data[first - offset : last - offset]
