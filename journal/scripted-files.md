@@ -47,10 +47,26 @@ first 50, 6 were `inconclusive` because block requests timed out. The next 40, o
 | GlusterFS with full bricks | Refused appends extend the file |
 | CephFS, ceph-fuse 16.2.15 | A read through a second mount returns newly appended bytes at the read's own offset. `examples/append_and_read.py` confirms it in 43 of 246 reads, against 0 of 1,049 on MooseFS |
 
-One finding is open. In 1 of 4 runs on MooseFS without faults, a writer's own read returned 6 bytes of a
-file that it had just extended to 2,383 through the same descriptor. That needs no order between hosts,
-so a stale size in the client is the likely cause. A separate program with concurrent readers did not
-reproduce it in 5,141 reads, so it is not confirmed.
+## Findings on a healthy MooseFS
+
+A writer's own read once returned 6 bytes of a file that it had just extended to 2,383. A separate program
+with concurrent readers did not reproduce that in 5,141 reads. Repeated three at a time on 8 cores, 10 of
+15 runs failed, for three defects of MooseFS 3.0.117. None of the 11 findings was false.
+
+| Defect | Runs | Evidence without the judge |
+|---|---|---|
+| The writer's read ends at an earlier size | 4 | The mount's `.oplog` of a further run: `lookup` gives 208 bytes, `setattr` 486, a second `open` uses the lookup's result, and the writer's `read` gets 208. `stale_size.py` repeats it in 196 of 1,604 reads, and in 0 of 2,218 with a `stat`, a listing, or an `open` on the other mount |
+| Old data after a truncation to 0 bytes | 4 | `truncated_data.py`: 100 of 100. After a truncation to 1 byte, 0 of 236 |
+| The known stale read of a block | 2 | `stale_read.py` |
+
+Six runs under `strace` had no `wrong_size`, so the evidence is from `.oplog`.
+
+No cache mode avoids the second defect. So the test waives the two kinds, and matches each finding against
+the three defects, in `tests/support/moosefs_defects.py`. Leaving out truncations or queries through the
+writer's mount would have tested less.
+
+One true finding had a wrong explanation: it named a write that was not issued yet. A script's writes share
+the first 16 bytes of a sector, and the newest match was chosen. Now it is the oldest.
 
 ## Wrong guesses
 

@@ -6,6 +6,7 @@ import sys
 import pytest
 
 from benchmarks.support.scenarios import format_scenario, merge_settings
+from tests.support.moosefs_defects import is_confirmed_defect
 from tests.support.namespaces import REPOSITORY, enter_namespaces, mount_tmpfs
 from tests.support.real_stores import (
     SHARDED,
@@ -29,7 +30,10 @@ def run_settings(tmp_path, settings, expected_verdict, *arguments):
     with Run(tmp_path).start(path, *arguments) as run:
         run.process.wait()
         print(run.log_path.read_text())
-        return run.wait_for_verdict(expected_verdict), run.read_findings()
+        findings = run.read_findings()
+        if any(item["waiver"] and item["may_be_lost"] for item in findings):
+            expected_verdict = "inconclusive"  # the block was overwritten before its inspection
+        return run.wait_for_verdict(expected_verdict), findings
 
 
 @pytest.mark.parametrize("file_system", ["ext4", "xfs", "tmpfs"])
@@ -83,7 +87,13 @@ def test_healthy_store_passes(request, tmp_path, store_name):
     settings = merge_settings(
         read_example(store_name), {"duration": "15s", "workload": {"files": {}}}
     )
-    verdict, _ = run_settings(tmp_path, settings, "pass")
+    if store_name == "moosefs":
+        reason = "a defect of the mount's caches: see docs/store-defects.md"
+        settings["waivers"] = [
+            {"kind": kind, "reason": reason} for kind in ("stale_read", "wrong_size")
+        ]
+    verdict, findings = run_settings(tmp_path, settings, "pass")
+    assert [item for item in findings if not is_confirmed_defect(verdict["run_id"], item)] == []
     assert len(verdict["coverage"]["file_operations"]) >= 7
     assert "only read back" not in " ".join(verdict["reasons"])
 

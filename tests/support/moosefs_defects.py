@@ -1,0 +1,50 @@
+"""Recognizes the findings of the MooseFS defects that `examples/moosefs/*.py` confirm."""
+
+from stamphunt.judge.files.generator import generate_script
+from stamphunt.judge.files.identity import ScriptId, make_operation_mask, parse_script_path
+from stamphunt.judge.files.script import StepKind
+from stamphunt.model.scripted_files import FILE_OPERATIONS
+
+_OPERATION_MASK = make_operation_mask(set(FILE_OPERATIONS) - {"punch_hole"})
+
+
+def is_confirmed_defect(run_id, finding):
+    """Each defect is in a mount's cache, so a finding on stored data never matches."""
+    if finding["source"] == "audit" or any(
+        replica["state"] in ("wrong", "missing") for replica in finding["replicas"]
+    ):
+        return False
+    if not (path := parse_script_path(finding["file"])):
+        return (finding["kind"], finding["source"]) == ("stale_read", "read")  # stale_read.py
+    script_id = ScriptId(path.writer, path.number, _OPERATION_MASK)
+    script = generate_script(int(run_id, 16), script_id)
+    return _is_stale_size(script, finding) or _is_truncated_data(script_id, script, finding)
+
+
+def _is_stale_size(script, finding):
+    """stale_size.py: the writer's own read ends exactly at an earlier size of the file."""
+    if finding["kind"] != "wrong_size" or not finding["summary"].startswith("The writer's own"):
+        return False
+    read_number = finding["script"]["synced_step"] + 1
+    read = script.get_step(read_number)
+    inode = script.states[read_number].inodes[read.name]
+    sizes = {state.get_image(inode).size for state in script.states[:read_number]}
+    byte_counts = {min(max(0, size - read.offset), read.length) for size in sizes}
+    return any(f"got {count:,} bytes" in finding["summary"] for count in byte_counts)
+
+
+def _is_truncated_data(script_id, script, finding):
+    """truncated_data.py: a hole reads as the bytes from before a truncation to size 0."""
+    if finding["kind"] != "stale_read" or not finding["summary"].startswith("A read"):
+        return False
+    sequences = [run["sequence"] for run in finding["found_stamps"] if run["state"] == "valid"]
+    is_hole_expected = any(not stamp["sequence"] for stamp in finding["expected_stamps"])
+    return (
+        bool(sequences)
+        and is_hole_expected
+        and any(
+            (step.kind, step.size) == (StepKind.TRUNCATE, 0)
+            and sequences[0] < script_id.get_stamp(number).sequence
+            for number, step in enumerate(script.steps[: finding["script"]["synced_step"]], 1)
+        )
+    )
