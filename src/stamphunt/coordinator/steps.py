@@ -20,11 +20,16 @@ from stamphunt.model.evidence import DrainEvidence
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.verdict import ARCHIVE_HAS_GAPS, RunPhase
 from stamphunt.report.verdict_text import join_limited
+from stamphunt.runtime.tasks import gather_results
+from stamphunt.targets.registry import load_adapter
 from stamphunt.transport.method import ConnectError
 from stamphunt.workload.prefill.control import run_prefill
 
 _POLL_INTERVAL_SECONDS = 0.02
 _MAX_LISTED_CAUSES = 5
+# A store that the run is about to kill gets this long to sync the closing probes' writes. Otherwise
+# it replays them at the start of `verify`, and so repairs damage in those blocks before the audit.
+_STORE_IDLE_SECONDS = 1.5
 
 
 @contextlib.asynccontextmanager
@@ -208,6 +213,11 @@ class StepRunner:
             self._evidence.record_probes(await self._probes.run(placement, lost_hosts, addresses))
 
     async def _archive_history(self) -> None:
+        has_services = load_adapter(self._context.spec.scenario.target.adapter).services
+        idle_seconds = _STORE_IDLE_SECONDS if has_services else 0
+        await gather_results([self._save_history(), asyncio.sleep(idle_seconds)])
+
+    async def _save_history(self) -> None:
         try:
             await self._components.files.save_logs()
             is_complete = await self._saver.save_history()
