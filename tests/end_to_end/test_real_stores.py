@@ -54,17 +54,22 @@ def verify_changed_byte_on_brick(directory, brick_number):
 
 
 @pytest.mark.parametrize("store_name", ["gluster", "moosefs", "cephfs"])
-def test_store_passes_generated_kills_and_pauses_while_it_rebalances(request, tmp_path, store_name):
+@pytest.mark.parametrize(("action", "listed_action"), [("kill", "pause"), ("pause", "kill")])
+def test_store_passes_generated_faults_while_it_rebalances(
+    request, tmp_path, store_name, action, listed_action
+):
+    """A run has time for few steps, so only one with a single action is certain to generate it."""
     if enter_store(request, store_name, REBALANCE_INTERVAL=5):
-        # The run has time for one sequence per replica set, which may draw only one of the actions.
-        listed = [
-            {"at": "22s", "action": "kill", "nodes": [1], "duration": "2s"},
-            {"at": "26s", "action": "pause", "nodes": [2], "duration": "2s"},
-        ]
-        verdict = run_example(tmp_path, store_name, "kills", duration="30s", faults=listed)
+        verdict = run_example(
+            tmp_path,
+            store_name,
+            "kills",
+            duration="30s",
+            fault_generator={"actions": [action]},
+            faults=[{"at": "22s", "action": listed_action, "nodes": [1], "duration": "2s"}],
+        )
         confirmed = [fault for fault in verdict["faults"] if fault["confirmed"]]
-        assert {"kill", "pause"} <= {fault["action"] for fault in confirmed}
-        assert any(fault["sequence_id"] for fault in confirmed)
+        assert {fault["action"] for fault in confirmed if fault["sequence_id"]} == {action}
 
 
 @pytest.mark.parametrize(
@@ -81,7 +86,12 @@ def test_changed_byte_is_located(request, tmp_path, store_name, variables, offse
 @pytest.mark.parametrize("scenario_name", ["add-brick", "replace-brick"])
 def test_gluster_passes_and_its_new_brick_is_verified(request, tmp_path, scenario_name):
     if enter_store(request, "gluster", SERVER_COUNT=3):
-        run_example(tmp_path, "gluster", scenario_name)
+        verdict = run_example(tmp_path, "gluster", scenario_name)
+        # The waiver of add-brick.toml has no action, so it also covers findings outside the fault.
+        [fault] = [fault for fault in verdict["faults"] if fault["action"] == "command"]
+        heal_deadline = fault["end_seconds"] + fault["heal_window_seconds"]
+        for finding in read_json_lines(tmp_path / "run/findings.jsonl"):
+            assert fault["begin_seconds"] < finding["seconds"] < heal_deadline
         verify_changed_byte_on_brick(tmp_path, 3)
 
 
