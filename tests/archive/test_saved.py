@@ -188,6 +188,16 @@ def test_explain_reports_a_damaged_checkpoint(run_copy):
         path.write_bytes(data)
 
 
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_explain_reports_a_damaged_log_chunk(run_copy, is_deleted):
+    for path in (run_copy / "history/shard-0/log").glob("*.chunk"):
+        path.write_bytes(bytes(path.stat().st_size))
+        if is_deleted:
+            path.unlink()
+    with pytest.raises(ConfigurationError, match="history is damaged"):
+        explain_saved_block(run_copy, 1)
+
+
 def test_unfinished_run_gets_a_clear_message(run_copy):
     shutil.rmtree(run_copy / "history")
     (run_copy / "verdict.json").unlink()

@@ -2,8 +2,9 @@
 
 import errno
 import os
+import resource
 from collections.abc import Callable, Iterable
-from contextlib import closing
+from contextlib import AbstractContextManager, closing, nullcontext
 from pathlib import Path
 
 from stamphunt.runtime.disk import Disk, File
@@ -13,7 +14,11 @@ NO_SPACE_ERRORS = errno.ENOSPC, errno.EDQUOT
 
 
 class SparseFiles:
-    """The files are numbered, and all in `directory`."""
+    """The files are numbered, and all in `directory`.
+
+    Files stay open, up to half of RLIMIT_NOFILE. Any other file is opened for each call, and a
+    change to it is synced at once.
+    """
 
     def __init__(
         self, disk: Disk, directory: Path, get_name: Callable[[int], str], file_size: int
@@ -24,6 +29,7 @@ class SparseFiles:
         self._file_size = file_size
         self._files: dict[int, File] = {}
         self._unsynced_files: set[File] = set()
+        self._max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2
 
     def create_files(self, numbers: Iterable[int]) -> None:
         """Durably create the files that are missing. Thread-safe."""
@@ -37,29 +43,33 @@ class SparseFiles:
                 self._disk.sync_directory(path)
 
     def read_range(self, number: int, offset: int, length: int) -> bytes:
-        data = self._get_file(number).read_sectors(offset, length)
+        with self._open_file(number) as file:
+            data = file.read_sectors(offset, length)
         if len(data) < length:
             path = str(self._get_path(number))
             raise OSError(errno.EIO, f"the file ends before offset {offset + length}", path)
         return data
 
     def write_range(self, number: int, offset: int, data: bytes) -> None:
-        file = self._get_file(number)
-        file.write(offset, data)
-        self._unsynced_files.add(file)
+        with self._open_file(number) as file:
+            file.write(offset, data)
+            self._request_sync(number, file)
 
     def is_allocated(self, number: int, offset: int, length: int) -> bool:
-        return os.lseek(self._get_file(number).descriptor, offset, os.SEEK_HOLE) >= offset + length
+        with self._open_file(number) as file:
+            return os.lseek(file.descriptor, offset, os.SEEK_HOLE) >= offset + length
 
     def reserve_range(self, number: int, offset: int, length: int) -> bool:
         """Allocate the range, and return False if the disk is full."""
-        return _try_on_full_disk(self._get_file(number).allocate, offset, length)
+        with self._open_file(number) as file:
+            return _try_on_full_disk(file.allocate, offset, length)
 
     def free_range(self, number: int, offset: int, length: int) -> bool:
         """Turn the range into a hole, and return False if the disk is too full to record that."""
-        file = self._get_file(number)
-        self._unsynced_files.add(file)
-        return _try_on_full_disk(file.punch_hole, offset, length)
+        with self._open_file(number) as file:
+            is_freed = _try_on_full_disk(file.punch_hole, offset, length)
+            self._request_sync(number, file)
+        return is_freed
 
     def list_ranges(self, number: int) -> list[tuple[int, int]]:
         """Return the byte ranges [start, end) that are not holes. Thread-safe."""
@@ -73,13 +83,22 @@ class SparseFiles:
     def _get_path(self, number: int) -> Path:
         return self._directory / self._get_name(number)
 
-    def _get_file(self, number: int) -> File:
+    def _open_file(self, number: int) -> AbstractContextManager[File]:
         file = self._files.get(number)
         if file is None:
-            file = self._files[number] = self._disk.open_file(self._get_path(number))
+            file = self._disk.open_file(self._get_path(number))
             # Readahead would fill the page cache with holes, and make small writes slower.
             os.posix_fadvise(file.descriptor, 0, 0, os.POSIX_FADV_RANDOM)
-        return file
+            if len(self._files) >= self._max_open_files:
+                return closing(file)
+            self._files[number] = file
+        return nullcontext(file)
+
+    def _request_sync(self, number: int, file: File) -> None:
+        if number in self._files:
+            self._unsynced_files.add(file)
+        else:
+            file.sync()
 
 
 def _try_on_full_disk(change_range: Callable[[int, int], None], offset: int, length: int) -> bool:
