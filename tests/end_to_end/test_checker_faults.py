@@ -47,10 +47,7 @@ CASES = [
         [
             create_fault("checker", "wipe_disk", [1], "2s", "1s"),
             create_fault("checker", "kill", [0], "7s", "forever"),
-            # The earlier server faults are too close to a host's loss to count as tested.
-            create_fault("server", "kill", [1], "13s"),
         ],
-        duration="15s",
     ),
     create_case("history-disk-full", [create_fault("checker", "fill_disk", [1], "1s", "6s")], True),
     create_case("power-loss-emulated", [create_fault("checker", "power_loss", [0, 1, 2], "3s")]),
@@ -62,7 +59,10 @@ CASES = [
             create_fault("client", "kill", [1], "3s", "0.5s", process="client"),
             create_fault("client", "power_loss", [0], "4.5s", "1s"),
             create_fault("client", "kill", [1], "7s", "forever"),
+            # The earlier server faults are too close to a host's loss to count as tested.
+            create_fault("server", "kill", [1], "13s"),
         ],
+        duration="15s",
     ),
     create_case(
         "coordinator-dies-in-each-phase",
