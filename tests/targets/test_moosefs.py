@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from stamphunt.model.placement import ExtentLocation, ExtentState
-from stamphunt.targets.moosefs.chunks import ChunkReader
+from stamphunt.targets.moosefs.chunks import MooseChunkReader
 from stamphunt.targets.moosefs.master import parse_file_info
 from stamphunt.targets.protocol import ReplicaUnavailableError, allocate_buffer
 
@@ -43,7 +43,7 @@ def test_failed_query_is_not_taken_for_a_hole():
 
 def test_reader_follows_a_chunk_to_its_new_version_and_disk(tmp_path):
     disks = [tmp_path / "first", tmp_path / "second"]
-    reader, key = ChunkReader(disks), "0000000000000007_00000001"
+    reader, key = MooseChunkReader(disks), "0000000000000007_00000001"
 
     def read_chunk():
         with contextlib.closing(reader.open_extent(key)) as file:

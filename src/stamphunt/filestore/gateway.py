@@ -17,9 +17,9 @@ from stamphunt.filestore.messages import (
     MAX_READ_BYTES,
     SUBMIT,
     WAIT_UNTIL_CONNECTED,
+    GroupLeader,
+    GroupLeaderRequest,
     Kind,
-    Leader,
-    LocateRequest,
     Result,
     Status,
     StoreOperation,
@@ -191,10 +191,10 @@ class _GroupRoute:
 
     async def _locate_primary(self, wait_seconds: float) -> None:
         """Return when a replica knows a later epoch, or after `wait_seconds`."""
-        request = LocateRequest(self._group_index, self._epoch, wait_seconds)
+        request = GroupLeaderRequest(self._group_index, self._epoch, wait_seconds)
         has_new_epoch = asyncio.Event()
 
-        def observe_leader(leader: Leader) -> None:
+        def observe_leader(leader: GroupLeader) -> None:
             if leader.epoch > self._epoch:
                 if leader.server_index != self._primary:
                     self._has_write_error |= bool(self._connection and self._connection.is_closed)
@@ -206,7 +206,7 @@ class _GroupRoute:
             if leader := await query_server(self._network, index, LOCATE, request):
                 observe_leader(leader)
             elif membership := await self._reload_membership():  # the replica may have moved
-                observe_leader(Leader(membership.epoch, membership.primary))
+                observe_leader(GroupLeader(membership.epoch, membership.primary))
 
         queries = [asyncio.create_task(query_member(index)) for index in self._members]
         try:

@@ -14,8 +14,8 @@ from stamphunt.filestore.messages import (
     HEARTBEAT_SECONDS,
     PROBE,
     REPORT_DAMAGE,
-    Leader,
-    LocateRequest,
+    GroupLeader,
+    GroupLeaderRequest,
     SealReply,
 )
 from stamphunt.filestore.primary import Primary
@@ -48,7 +48,7 @@ class Group:
         self._preferred_primary = self._index
         # None until the epoch has been read. No replica can have been sealed for a later epoch than
         # the metadata store's, so seals need not be durable.
-        self._leader: Leader | None = None
+        self._leader: GroupLeader | None = None
         self._has_new_leader = asyncio.Event()
         self._leader_connection: Connection | None = None
         self._seal_count = 0
@@ -131,13 +131,13 @@ class Group:
     def is_healed(self) -> bool:
         return self.primary is not None and self.primary.is_healed()
 
-    async def locate_leader(self, request: LocateRequest) -> Leader:
+    async def locate_leader(self, request: GroupLeaderRequest) -> GroupLeader:
         if self._get_leader().epoch <= request.known_epoch:
             self._has_suspicion.set()
             await wait_for_event(self._has_new_leader, request.wait_seconds)
         return self._get_leader()
 
-    def seal(self, leader: Leader, connection: Connection) -> Awaitable[SealReply] | SealReply:
+    def seal(self, leader: GroupLeader, connection: Connection) -> Awaitable[SealReply] | SealReply:
         if leader.epoch < (epoch := self._get_leader().epoch):
             return SealReply(epoch)
         self._set_leader(leader)
@@ -160,7 +160,7 @@ class Group:
     async def _load_membership(self) -> Membership:
         membership = await self._server.memberships.load_membership(self._group_index)
         self._preferred_primary = membership.servers[0]
-        self._set_leader(Leader(membership.epoch, membership.primary))
+        self._set_leader(GroupLeader(membership.epoch, membership.primary))
         return membership
 
     async def _describe_replica(self, epoch: int) -> SealReply:
@@ -168,12 +168,12 @@ class Group:
         state = self._storage.replicas[self._group_index]
         return SealReply(epoch, self._storage.disk_id, state.list_uncommitted(), state.list_dirty())
 
-    def _get_leader(self) -> Leader:
+    def _get_leader(self) -> GroupLeader:
         if self._leader is None:
             raise RemoteError(f"group {self._group_index} is starting or has moved")
         return self._leader
 
-    def _set_leader(self, leader: Leader) -> None:
+    def _set_leader(self, leader: GroupLeader) -> None:
         """Seal the replica: from now on, no primary of an earlier epoch can change it."""
         if self._leader is not None and leader.epoch <= self._leader.epoch:
             return
@@ -202,7 +202,7 @@ class Group:
         accepted = await self._server.memberships.swap_membership(self._group_index, proposal)
         if accepted is None or self._get_leader().epoch > epoch:
             return _RETRY_SECONDS
-        self._set_leader(Leader(epoch, self._index))
+        self._set_leader(GroupLeader(epoch, self._index))
         logger.info("group %d: primary in epoch %d", self._group_index, epoch)
         primary = Primary(self._server, self._group_index, accepted, set(claims), self._bugs)
         task = self._primary_task = asyncio.create_task(primary.run())

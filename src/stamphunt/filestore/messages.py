@@ -101,12 +101,12 @@ class SealReply(Struct, array_like=True):
     dirty: Listing | None = None
 
 
-class Leader(Struct, frozen=True, array_like=True):
+class GroupLeader(Struct, frozen=True, array_like=True):
     epoch: int
     server_index: int
 
 
-class LocateRequest(Struct, array_like=True):
+class GroupLeaderRequest(Struct, array_like=True):
     group_index: int
     known_epoch: int
     wait_seconds: float
@@ -114,7 +114,7 @@ class LocateRequest(Struct, array_like=True):
 
 class SealRequest(Struct, array_like=True):
     group_index: int
-    leader: Leader
+    leader: GroupLeader
 
 
 class BlockList(Struct, array_like=True):
@@ -142,7 +142,9 @@ EXECUTE: Method[list[StoreOperation], list[Result]] = Method(
     "filestore.execute", list[StoreOperation], list[Result]
 )
 # Reports a suspect primary, and waits for a later epoch.
-LOCATE: Method[LocateRequest, Leader] = Method("filestore.locate", LocateRequest, Leader)
+LOCATE: Method[GroupLeaderRequest, GroupLeader] = Method(
+    "filestore.locate", GroupLeaderRequest, GroupLeader
+)
 
 # Adapter to server.
 RELOAD_PLAN: Method[None, None] = Method("filestore.reload_plan", None, None)

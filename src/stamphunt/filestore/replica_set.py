@@ -8,7 +8,7 @@ from msgspec import structs
 
 from stamphunt.filestore.follower import Follower
 from stamphunt.filestore.membership import Membership
-from stamphunt.filestore.messages import LIST_CONTENT, SEAL, Leader, SealRequest
+from stamphunt.filestore.messages import LIST_CONTENT, SEAL, GroupLeader, SealRequest
 from stamphunt.filestore.placement_plan import advance_move
 from stamphunt.filestore.server_context import ServerContext
 from stamphunt.filestore.topology import MIN_IN_SYNC_COUNT, REPLICA_COUNT, get_server_name
@@ -154,7 +154,7 @@ class FollowerSet:
         node = self._server.node
         connection = await node.network.connect(get_server_name(index), _CONNECT_TIMEOUT_SECONDS)
         try:
-            request = SealRequest(self._group_index, Leader(self.membership.epoch, node.index))
+            request = SealRequest(self._group_index, GroupLeader(self.membership.epoch, node.index))
             seal = await connection.call(SEAL, request, _SEAL_TIMEOUT_SECONDS)
             if seal.epoch > self.membership.epoch:
                 raise DeposedError

@@ -67,7 +67,7 @@ async def run_in_thread(function: Callable[[], T]) -> T:
     return await asyncio.wrap_future(future)
 
 
-class _QueuedRequest(NamedTuple):
+class _QueuedCall(NamedTuple):
     batch: IoBatch
     request_index: int
     checks_file_size: bool
@@ -84,7 +84,7 @@ class ThreadedSession:
         self._client = client
         self._layout = layout
         self._loop = asyncio.get_running_loop()
-        self._requests: queue.SimpleQueue[_QueuedRequest | None] = queue.SimpleQueue()
+        self._requests: queue.SimpleQueue[_QueuedCall | None] = queue.SimpleQueue()
         self._threads: list[threading.Thread] = []
         self._outstanding_count = 0
         self._next_log_time = 0.0
@@ -98,7 +98,7 @@ class ThreadedSession:
             self._threads[-1].start()
         size_checks = self._select_size_checks(batch)
         for index in range(len(batch.addresses)):
-            self._requests.put(_QueuedRequest(batch, index, index in size_checks, on_complete))
+            self._requests.put(_QueuedCall(batch, index, index in size_checks, on_complete))
 
     async def fence_write(self, address: int, block_count: int, sequence: int) -> bool:
         return False
@@ -135,11 +135,11 @@ class ThreadedSession:
             with contextlib.suppress(RuntimeError):  # the event loop is closed
                 self._loop.call_soon_threadsafe(self._complete_request, request)
 
-    def _complete_request(self, request: _QueuedRequest) -> None:
+    def _complete_request(self, request: _QueuedCall) -> None:
         self._outstanding_count -= 1
         request.on_complete(np.array([request.request_index], np.int64))
 
-    def _execute_request(self, request: _QueuedRequest) -> None:
+    def _execute_request(self, request: _QueuedCall) -> None:
         batch, index = request.batch, request.request_index
         file_index, block = split_address(int(batch.addresses[index]))
         path, offset = self._layout.get_path(file_index), block * self._layout.block_size
@@ -159,7 +159,7 @@ class ThreadedSession:
             batch.file_observations[index] = observation
 
     def _transfer_blocks(
-        self, request: _QueuedRequest, path: str, offset: int
+        self, request: _QueuedCall, path: str, offset: int
     ) -> FileObservation | None:
         """Set the request's statuses and times, also if the client raises an exception."""
         batch, index = request.batch, request.request_index

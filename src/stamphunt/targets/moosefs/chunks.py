@@ -18,7 +18,7 @@ _CHUNK_NAME = re.compile(r"chunk_([0-9A-F]{16})_[0-9A-F]{8}\.mfs")
 _OPEN_ATTEMPTS = 3
 
 
-class ChunkReader:
+class MooseChunkReader:
     """A chunk's subdirectory does not follow from its ID, so the reader keeps an index.
 
     The file is renamed with each new version. If the key's version is absent, the latest is read.

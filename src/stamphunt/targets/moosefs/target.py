@@ -18,7 +18,7 @@ from stamphunt.model.scenario import Contract, Scenario
 from stamphunt.model.scripted_files import FILE_OPERATIONS, FileOperation
 from stamphunt.targets.directory import require_own_directory
 from stamphunt.targets.extents import ExtentTarget
-from stamphunt.targets.moosefs.chunks import ChunkReader, list_locked_directories
+from stamphunt.targets.moosefs.chunks import MooseChunkReader, list_locked_directories
 from stamphunt.targets.moosefs.master import CHUNK_SIZE, FileChunks, query_chunks, query_goal
 from stamphunt.targets.mounted import AbsolutePath, MountClientTarget, MountOptions
 from stamphunt.targets.registry import get_options
@@ -99,7 +99,7 @@ class MooseFsTarget(ExtentTarget, MountClientTarget):
         await run_in_thread(file.stat)  # mfsfileinfo has no exit code for an absent file
         return self._get_location((await run_in_thread(lambda: query_chunks([file])))[file], 0)
 
-    def open_server(self, server_name: str) -> ChunkReader:
+    def open_server(self, server_name: str) -> MooseChunkReader:
         if directories := self._get_directories(server_name):
             require_own_directory(
                 self.context.spec,
@@ -111,7 +111,7 @@ class MooseFsTarget(ExtentTarget, MountClientTarget):
                 f"chunkserver {server_name} stores chunks in {sorted(map(str, unlisted))}, which "
                 "target.chunkservers does not list for it"
             )
-        return ChunkReader(directories)
+        return MooseChunkReader(directories)
 
     def _get_directories(self, server_name: str) -> list[Path]:
         options: MooseFsOptions = self.options
