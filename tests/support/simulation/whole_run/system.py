@@ -69,6 +69,7 @@ def _run_work(future, function, *arguments):
 
 def replace_system(loop, generator, directory, on_file_operation):
     time.monotonic = time.perf_counter = loop.read_clock
+    time.thread_time = time.process_time = loop.read_clock
     time.sleep = loop.read_clock
     time.time = lambda: loop.read_clock() + _UNIX_OFFSET_SECONDS
     time.time_ns = lambda: int(time.time() * 1e9)
