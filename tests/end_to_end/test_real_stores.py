@@ -1,5 +1,6 @@
 """The scenarios of `examples/`, against GlusterFS, MooseFS and CephFS."""
 
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -31,8 +32,14 @@ def run_example(directory, store_name, scenario_name, expected="pass", **overrid
     return verdict
 
 
-def verify_changed_byte(directory, path, offset, server):
-    result = run_command("verify", directory / "run")
+def has_valid_first_chunk(path, server):
+    """Ask MooseFS itself, which replaces copies when it balances its disks."""
+    output = subprocess.check_output(["mfsfileinfo", STORE_DIRECTORY / "A" / path], text=True)
+    return f"{server} (status:VALID)" in output.partition("chunk 1:")[0]
+
+
+def verify_changed_byte(directory, path, offset, server, result=None):
+    result = result or run_command("verify", directory / "run")
     assert result.returncode == 1, result.stdout + result.stderr
     [finding] = read_json_lines(directory / "run/verify/findings.jsonl")
     assert (finding["kind"], finding["file"]) == ("corrupt_block", str(path))
@@ -64,7 +71,8 @@ def test_store_passes_generated_faults_while_it_rebalances(
             tmp_path,
             store_name,
             "kills",
-            duration="30s",
+            # MooseFS blocks its clients for about 20 s after all chunkservers were killed.
+            duration="60s" if store_name == "moosefs" else "30s",
             fault_generator={"actions": [action]},
             faults=[{"at": "22s", "action": listed_action, "nodes": [1], "duration": "2s"}],
         )
@@ -80,7 +88,12 @@ def test_changed_byte_is_located(request, tmp_path, store_name, variables, offse
     if enter_store(request, store_name, **variables):
         run_example(tmp_path, store_name, "healthy", contract={"heal_window": "4s"})
         path = get_store_path("f2")
-        verify_changed_byte(tmp_path, path, offset, call_store("change_byte", path, offset))
+        for _ in range(5):
+            server = call_store("change_byte", path, offset)
+            result = run_command("verify", tmp_path / "run")
+            if store_name != "moosefs" or result.returncode or has_valid_first_chunk(path, server):
+                break
+        verify_changed_byte(tmp_path, path, offset, server, result)
 
 
 @pytest.mark.parametrize("scenario_name", ["add-brick", "replace-brick"])
