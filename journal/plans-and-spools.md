@@ -55,6 +55,10 @@ would overlap an open write. With measured times it does not.
   were examined, the read mostly began 7 to 220 µs after the acknowledgement, as timed inside the store. A
   process that is descheduled between the store's timestamp and the checker's hides so small a gap. The test
   now demands every read of a single client's probe, whose order does not depend on scheduling, and 97% of all.
+- That test then failed with 2 of 198 stale reads unreported. Both returned one write, whose dropped overwrite
+  began 4.0 µs after it inside the store. For the two clients, the calls overlapped by 0.4 µs, so the reads were
+  legal. The test had allowed for the blind interval before a read, but not between two writes. It now does,
+  and also requires a finding for every read that is stale by the clients' timestamps.
 
 ## The cost: a lost machine takes its plan with it
 

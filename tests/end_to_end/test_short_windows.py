@@ -15,14 +15,13 @@ def list_contents(reads):
     return [(*read.location, read.stamp) for read in reads]
 
 
-def is_in_blind_interval(read, calls):
-    writes = (call for call in calls if call.is_write and call.location == read.location)
-    return any(0 < read.begin - write.end < BLIND_SECONDS for write in writes)
-
-
 def assert_stale_reads_are_reported(calls, reported, max_missed_fraction=0.01):
     """The calls of one client's probe are ordered for certain. For other calls, a process that is
     descheduled between the store's timestamp and the checker's can hide the order.
+
+    A stale read needs two orders: write before overwrite, and overwrite before read. Two writes
+    less than BLIND_SECONDS apart can overlap for their clients, which makes either content legal
+    for any number of later reads. `run_with_defect` requires a finding unless they did overlap.
     """
     stale_reads, calls_by_block = find_illegal_reads(calls), defaultdict(list)
     for call in sorted(calls, key=lambda call: call.begin):
@@ -36,15 +35,19 @@ def assert_stale_reads_are_reported(calls, reported, max_missed_fraction=0.01):
     print(f"{len(missed)} of {len(stale_reads)} stale reads were not reported")
     assert len(stale_reads) >= 100
     assert probe_reads.isdisjoint(missed)
-    distant = [read for read in missed if not is_in_blind_interval(read, calls)]
-    assert len(distant) <= 0.01 * len(stale_reads)
-    assert len(missed) <= max_missed_fraction * len(stale_reads)
+    for read_gap_seconds, max_fraction in (BLIND_SECONDS, 0.01), (0.0, max_missed_fraction):
+        expected_reads = set(find_illegal_reads(calls, BLIND_SECONDS, read_gap_seconds))
+        assert len(expected_reads.intersection(missed)) <= max_fraction * len(stale_reads)
 
 
 def run_with_defect(directory, settings, **options):
     with TimedRun(directory, **options) as run:
         run.start_scenario(settings).wait_for_verdict("fail")
-    return run.read_calls(), run.read_reported_contents()
+    reported = run.read_reported_contents()
+    provable_contents = set(list_contents(find_illegal_reads(run.read_journaled_calls())))
+    assert provable_contents
+    assert provable_contents <= reported
+    return run.read_calls(), reported
 
 
 # Two thread switches can take longer than the shortest window, so no read would be stale.

@@ -24,8 +24,11 @@ import numpy as np
 from msgspec import Struct
 
 from benchmarks.support.scenarios import format_scenario, merge_settings
+from stamphunt.journal.archive import Archive
+from stamphunt.judge.ordering.batch_format import view_log
 from stamphunt.model.layout import split_address
 from stamphunt.model.placement import Placement
+from stamphunt.model.records import RecordKind
 from stamphunt.model.scenario import Contract
 from stamphunt.targets.directory import DirectoryReplicaReader
 from stamphunt.targets.protocol import BlockStatus, Target
@@ -225,14 +228,21 @@ def _index_writes(calls):
     return writes
 
 
-def find_illegal_reads(calls):
-    """Return the reads of corrupt bytes, or of a version that was overwritten before they began."""
+def find_illegal_reads(calls, write_gap_seconds=0.0, read_gap_seconds=0.0):
+    """Return the reads of corrupt bytes, or of a version that was overwritten before they began.
+
+    An overwrite counts if it began more than `write_gap_seconds` after the version's write ended,
+    and ended more than `read_gap_seconds` before the read began.
+    """
     writes = _index_writes(calls)
 
     def is_illegal(read):
         versions = writes[read.location]
         end = versions[read.stamp].end if read.stamp in versions else -math.inf  # the prefill
-        is_stale = any(end < other.begin and other.end < read.begin for other in versions.values())
+        is_stale = any(
+            end + write_gap_seconds < other.begin and other.end + read_gap_seconds < read.begin
+            for other in versions.values()
+        )
         return is_stale or read.stamp in (CORRUPT, 0)
 
     return [
@@ -254,6 +264,25 @@ def find_contradicted_writes(calls):
         for other in writes[read.location].values()
         if other != write and other.begin < write.end and write.begin < other.end < read.begin
     ]
+
+
+def _read_journaled_calls(log_directory):
+    archive, chunks, position = Archive(log_directory), [], 0
+    while position < archive.end_position:
+        chunks.append(archive.read(position))
+        position += len(chunks[-1])
+    log = view_log(np.concatenate(chunks))
+    for times, record in zip(log.times[:-1], log.records[1:], strict=True):
+        is_write = bool(record["kind"] == RecordKind.WRITE_ACKNOWLEDGED)
+        if is_write or record["kind"] in (RecordKind.READ_RESULT, RecordKind.READ_LATE):
+            yield RecordedCall(
+                int(record["operation"]) >> 40,
+                is_write,
+                *split_address(int(record["address"])),
+                begin=int(times["issued_at"]) / 1e9,
+                stamp=max(int(record["operation" if is_write else "content"]), CORRUPT),
+                end=int(times["completed_at"]) / 1e9,
+            )
 
 
 class TimedRun(Run):
@@ -283,6 +312,11 @@ class TimedRun(Run):
             if any(fields)
         )
         return list(calls)
+
+    def read_journaled_calls(self):
+        """Return the successful calls with the clients' timestamps instead of the store's."""
+        log_directories = self.directory.glob("history/shard-*/log")
+        return [call for path in log_directories for call in _read_journaled_calls(path)]
 
     def read_reported_contents(self):
         """Return (file index, block, stamp or CORRUPT) of each finding."""
