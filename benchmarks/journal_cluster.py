@@ -65,7 +65,7 @@ class Measurement:
         self.node_names = [item.name for item in nodes]
         self.generator_names = [item.name for item in machines if "client" in item.roles]
         if len(nodes) < options.nodes or not self.generator_names:
-            raise SystemExit(f"{options.cluster} needs {options.nodes} checkers and a client")
+            raise SystemExit(f"{options.cluster} needs {options.nodes} history nodes and a client")
         if set(self.node_names) & set(self.generator_names):
             raise SystemExit("a machine with the role checker must not have the role client")
         digest = hashlib.sha256(f"{options.nodes}/{options.label}".encode()).digest()

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from stamphunt.filestore.gateway import _Entry, _GroupRoute
+from stamphunt.filestore.gateway import _GroupRoute, _PendingOperation
 from stamphunt.filestore.messages import Kind, Result, Status, StoreOperation
 from stamphunt.runtime.latency import AdaptiveTimeout
 from tests.support.simulation.loop import SimulatedLoop
@@ -28,7 +28,7 @@ async def collect_statuses(latencies):
 
     def queue_operation():
         operation = StoreOperation(0, 0, Kind.READ, 0, 1, 1, 1, time.monotonic() + TIMEOUT_SECONDS)
-        route.queue.append(_Entry(operation, session, 0))
+        route.queue.append(_PendingOperation(operation, session, 0))
         route.has_queued.set()
 
     async def send_batch(operations):

@@ -9,7 +9,7 @@ import pytest
 from tests.independent.harness import RecordedRun, make_fault
 from tests.independent.store import DirectoryStore
 
-ALL_CHECKERS = [0, 1, 2]
+ALL_HISTORY_NODES = [0, 1, 2]
 
 # A server fault within 5 s of a client host's loss may not count as tested. So a schedule with such
 # a loss ends with one more server fault.
@@ -24,12 +24,12 @@ SCHEDULES = {
     ],
     # The clients die too, so none of them can resend a record that the journal lost.
     "power_loss_with_all_clients": [
-        make_fault(2, "power_loss", "checker", ALL_CHECKERS),
+        make_fault(2, "power_loss", "checker", ALL_HISTORY_NODES),
         make_fault(2, "power_loss", "client", [0, 1]),
         make_fault(2, "power_loss", "server", [0, 2]),
         # Nothing is written during the faults above, and a pass needs a server fault under writes.
         make_fault(5, "kill", "server", [4], 2.5),
-        make_fault(6, "power_loss", "checker", ALL_CHECKERS),
+        make_fault(6, "power_loss", "checker", ALL_HISTORY_NODES),
         make_fault(10, "kill", "server", [1], 2),
     ],
     "clients_and_coordinator": [

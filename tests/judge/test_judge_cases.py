@@ -9,7 +9,13 @@ from stamphunt.model.content import PREFILL_STAMP, make_stamp
 from stamphunt.model.findings import FindingKind
 from stamphunt.model.records import FLAG_CALL_RETURNED, RecordKind
 from stamphunt.stamp.blocks import generate_block
-from tests.support.judge_histories import LAYOUT, MODELS, History, get_legal_stamps
+from tests.support.judge_histories import (
+    LAYOUT,
+    MODELS,
+    History,
+    get_legal_stamps,
+    get_writer_sequences,
+)
 
 ACKNOWLEDGED = RecordKind.WRITE_ACKNOWLEDGED
 REFUSED = RecordKind.WRITE_REFUSED
@@ -123,7 +129,7 @@ def test_outcomes_count_after_the_writer_is_closed(history, consistency, kind):
     assert violations == []
     assert judge.counts == JudgeCounts(writes_acknowledged=1, reads_abandoned=1)
     assert get_legal_stamps(judge) == [stamp]
-    assert [array.tolist() for array in judge.get_writer_sequences()] == [[2], [2]]
+    assert [array.tolist() for array in get_writer_sequences(judge)] == [[2], [2]]
 
 
 def test_intent_after_the_writer_is_fenced_cannot_land(history):

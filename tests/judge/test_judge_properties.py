@@ -13,7 +13,13 @@ from stamphunt.judge.judge import Judge
 from stamphunt.judge.results import UNFENCED_UNKNOWN, WRITE_OPEN, Violation
 from stamphunt.model.findings import FindingKind
 from stamphunt.model.records import RECORD_DTYPE, RecordKind
-from tests.support.judge_histories import LAYOUT, MODELS, RandomHistory, SimulatedStore
+from tests.support.judge_histories import (
+    LAYOUT,
+    MODELS,
+    RandomHistory,
+    SimulatedStore,
+    get_writer_sequences,
+)
 from tests.support.judge_oracles import BlockOracle
 
 SEED_FACTOR = int(os.environ.get("JUDGE_SEED_FACTOR", "1"))
@@ -113,7 +119,7 @@ def describe_judge(judge, block_count):
     is_changed = states.changed_positions >= judge.position // 2
     assert changed.addresses.tolist() == states.addresses[is_changed].tolist()
     arrays = states.changed_positions, states.flags, states.offsets, states.stamps
-    writers = judge.get_unsettled_writers(), *judge.get_writer_sequences()
+    writers = judge.get_unsettled_writers(), *get_writer_sequences(judge)
     return judge.position, judge.counts, [array.tolist() for array in (*arrays, *writers)]
 
 

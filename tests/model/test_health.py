@@ -31,7 +31,6 @@ def test_heal_deadline_is_the_latest_of_the_faults_of_a_set():
     )
     assert [health.get_heal_deadline([server]) for server in range(4)] == [101, 18, math.inf, 0]
     assert health.get_heal_deadline([1, 2], ended_only=True) == 18
-    assert health.get_healing_servers(20) == [0]
     health.apply_event(create_event(0, 10, 11, "external", "metadata"))
     assert health.get_heal_deadline([3]) == 21
 
@@ -117,7 +116,6 @@ def test_queries_run_as_many_lines_after_100_000_events_as_after_100():
         health.get_late_write_deadline(None, None, now)
         health.get_recent_events(now - 100)
         health.get_last_events(None, 5)
-        health.get_healing_servers(now)
         health.get_damaged_servers([0, 1, 2])
         health.list_changes(health.revision - 3)
         sys.settrace(previous_trace)

@@ -7,6 +7,7 @@ import numpy as np
 
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.results import Violation
+from stamphunt.judge.rule import heap as h
 from stamphunt.model.content import SEQUENCE_BITS, make_stamp
 from stamphunt.model.layout import Layout
 from stamphunt.model.records import (
@@ -246,3 +247,10 @@ class SimulatedStore:
                 result = self._rng.choice(acknowledgeable)
                 self._shown.add((result, address))
         self._results[key] = result
+
+
+def get_writer_sequences(judge):
+    """Return the writers that have records, in ascending order, and their last sequences."""
+    heap, nodes = judge._state.heap, judge._state.get_writer_nodes()
+    nodes = nodes[heap[nodes + h.LAST_SEQUENCE] | heap[nodes + h.LAST_NUMBER] != 0]
+    return heap[nodes + h.KEY], heap[nodes + h.LAST_SEQUENCE]

@@ -71,7 +71,7 @@ def _read_invalid_reads(saved: SavedShard) -> PairSet:
     return pairs
 
 
-class _ExtentSet:
+class _PrefillRanges:
     def __init__(self) -> None:
         self._bounds = np.empty(0, np.int64)
         self._added: list[RecordArray] = []
@@ -101,8 +101,8 @@ class ShardExporter:
         self._numbers = np.zeros(WRITER_LIMIT, np.int64)
         self._operations = create_map()
         self._touched = create_map()
-        self._prefill_begun = _ExtentSet()
-        self._prefill_saved = _ExtentSet()
+        self._prefill_begun = _PrefillRanges()
+        self._prefill_saved = _PrefillRanges()
         self.position = 0
         self.has_gap = False
 
@@ -139,13 +139,14 @@ class ShardExporter:
         if not len(writers):
             return
         rows = self._operations[:-1]
-        rows = rows[rows[:, 2] != EMPTY]
-        rows = rows[np.isin(rows[:, 0] >> SEQUENCE_BITS, writers)]
+        operations, _, states = rows.T
+        is_closed = (states != EMPTY) & np.isin(operations >> SEQUENCE_BITS, writers)
+        operations, addresses, states = rows[is_closed].T
         fenced_writers = records["content"][kinds == RecordKind.WRITER_FENCED]
-        outcomes = np.zeros(len(rows), RECORD_DTYPE)
-        outcomes["operation"], outcomes["address"], outcomes["count"] = rows[:, 0], rows[:, 1], 1
+        outcomes = np.zeros(len(operations), RECORD_DTYPE)
+        outcomes["operation"], outcomes["address"], outcomes["count"] = operations, addresses, 1
         outcomes["kind"] = np.select(
-            [rows[:, 2] == kernels.OPEN_READ, np.isin(rows[:, 0] >> SEQUENCE_BITS, fenced_writers)],
+            [states == kernels.OPEN_READ, np.isin(operations >> SEQUENCE_BITS, fenced_writers)],
             [RecordKind.READ_ABANDONED, RecordKind.WRITE_FENCED],
             RecordKind.WRITE_UNKNOWN,
         )

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
-from typing import Generic, TypeVar
+from typing import Generic, NamedTuple, TypeVar
 
 from stamphunt.audit import protocol
 from stamphunt.audit.protocol import Handle
@@ -15,12 +15,18 @@ Value = TypeVar("Value")
 _IDLE_SECONDS = 120.0
 
 
+class _SlotEntry(NamedTuple, Generic[Value]):
+    handle: Handle
+    value: Value
+    timer: asyncio.TimerHandle
+
+
 class SlotTable(Generic[Value]):
     """One value per slot, so the auditor's concurrency bounds the memory."""
 
     def __init__(self, on_release: Callable[[Value], None] = lambda _: None) -> None:
         self._on_release = on_release
-        self._entries: dict[int, tuple[Handle, Value, asyncio.TimerHandle]] = {}
+        self._entries: dict[int, _SlotEntry[Value]] = {}
 
     def put(self, handle: Handle, value: Value) -> None:
         self.release(handle.slot)
@@ -28,7 +34,7 @@ class SlotTable(Generic[Value]):
 
     def get(self, handle: Handle) -> Value:
         entry = self._entries.get(handle.slot)
-        if entry is None or entry[0] != handle:
+        if entry is None or entry.handle != handle:
             raise RemoteError(f"{handle} is unknown: it expired, or the process restarted")
         _, value, timer = entry
         timer.cancel()
@@ -47,7 +53,7 @@ class SlotTable(Generic[Value]):
 
     def _store(self, handle: Handle, value: Value) -> None:
         timer = asyncio.get_running_loop().call_later(_IDLE_SECONDS, self.release, handle.slot)
-        self._entries[handle.slot] = handle, value, timer
+        self._entries[handle.slot] = _SlotEntry(handle, value, timer)
 
 
 def serve_trees(network: Network) -> SlotTable[HashTree]:

@@ -24,12 +24,12 @@ logger = logging.getLogger(__name__)
 _CHECK_INTERVAL_SECONDS = 0.05
 _RETRY_DELAY_SECONDS = 0.2
 _SILENT_AGENT_TIMEOUT_SECONDS = 30.0
-_BYSTANDER_SUFFIX = "-bystander"
+_COLOCATED_SUFFIX = "-colocated"
 
 
-def is_bystander(event: FaultEvent) -> bool:
+def is_colocated(event: FaultEvent) -> bool:
     """Return whether `event` is that of a server which shares the machine of a fault's victim."""
-    return _BYSTANDER_SUFFIX in event.id
+    return _COLOCATED_SUFFIX in event.id
 
 
 class FaultFollower:
@@ -116,16 +116,16 @@ class FaultFollower:
                 **shared,
             )
         ]
-        bystanders = list_colocated_servers(self._spec, settings, node_index)
-        if bystanders and load_adapter(self._spec.scenario.target.adapter).services:
+        colocated_servers = list_colocated_servers(self._spec, settings, node_index)
+        if colocated_servers and load_adapter(self._spec.scenario.target.adapter).services:
             saves += [
                 self._timeline.begin_event(
-                    event_id=f"{event_id}{_BYSTANDER_SUFFIX}-{index}",
+                    event_id=f"{event_id}{_COLOCATED_SUFFIX}-{index}",
                     role="server",
                     index=index,
                     **shared,
                 )
-                for index in bystanders
+                for index in colocated_servers
             ]
         return saves
 
@@ -143,7 +143,7 @@ class FaultFollower:
     async def _follow_event(self, event_id: str) -> None:
         timeline = self._timeline
         event_ids = [e.id for e in timeline.get_open_events() if _get_order_id(e) == event_id]
-        event = timeline.get_event(event_id)  # None if only its bystanders became durable
+        event = timeline.get_event(event_id)  # None if only its colocated events are durable
         if event and await self._follow_order(event, event_ids) == "stuck":
             # The event stays open: the heal window of a node that is not back must not start.
             self._wait_deadlines[event_id] = -math.inf
@@ -210,7 +210,7 @@ class FaultFollower:
 
 
 def _get_order_id(event: FaultEvent) -> str:
-    return event.id.partition(_BYSTANDER_SUFFIX)[0]
+    return event.id.partition(_COLOCATED_SUFFIX)[0]
 
 
 def _describe_settings(fault: FaultSettings) -> str:

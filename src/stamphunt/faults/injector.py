@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Awaitable, Callable, Collection, Mapping
 
 from stamphunt.faults.coverage import compute_coverage
-from stamphunt.faults.follower import FaultFollower, is_bystander
+from stamphunt.faults.follower import FaultFollower, is_colocated
 from stamphunt.faults.generator.generator import (
     SEQUENCE_PREFIX,
     FaultGenerator,
@@ -82,7 +82,7 @@ class FaultInjector:
     ) -> FaultEvidence:
         """`phase_seconds` has the real length of each phase that has faults."""
         events = self._timeline.get_events()
-        ordered = [event for event in events if event.planned and not is_bystander(event)]
+        ordered = [event for event in events if event.planned and not is_colocated(event)]
         generated = self._list_generated_events()
         listed_count = count_due_faults(self._scenario.faults, phase_seconds)
         client_losses = [
@@ -131,7 +131,7 @@ class FaultInjector:
         return [
             event
             for event in self._timeline.get_events()
-            if event.planned and not is_bystander(event) and get_table_index(event.id) is None
+            if event.planned and not is_colocated(event) and get_table_index(event.id) is None
         ]
 
     def _create_generator(self) -> FaultGenerator:

@@ -47,7 +47,7 @@ _WARM_UP_SECONDS = 2.0
 _WARM_UP_SECONDS_PER_SERVER = 0.05
 
 
-class _Entry(NamedTuple):
+class _PendingOperation(NamedTuple):
     operation: StoreOperation
     session: Connection
     retry_deadline: float
@@ -77,7 +77,7 @@ class _GroupRoute:
         self._has_write_error = False
         self._mean_latency = self._previous_latency = 0.0
         self._watcher: asyncio.Task[None] | None = None
-        self.queue: deque[_Entry] = deque()
+        self.queue: deque[_PendingOperation] = deque()
         self.has_queued = asyncio.Event()
 
     async def run(self) -> None:
@@ -110,8 +110,8 @@ class _GroupRoute:
             if not self.queue:
                 self.has_queued.clear()
 
-    def _take_batch(self) -> list[_Entry]:
-        batch: list[_Entry] = []
+    def _take_batch(self) -> list[_PendingOperation]:
+        batch: list[_PendingOperation] = []
         read_bytes = written_bytes = 0
         while self.queue and len(batch) < _MAX_BATCH_OPERATIONS:
             operation = self.queue[0].operation
@@ -233,7 +233,9 @@ class _GroupRoute:
         return await asyncio.shield(self._reload)
 
 
-def _complete_entries(entries: list[_Entry], results: list[Result]) -> list[_Entry]:
+def _complete_entries(
+    entries: list[_PendingOperation], results: list[Result]
+) -> list[_PendingOperation]:
     """Send the final results to their sessions, and return the entries to send again."""
     retries = []
     completions: dict[Connection, list[Result]] = {}
@@ -247,7 +249,7 @@ def _complete_entries(entries: list[_Entry], results: list[Result]) -> list[_Ent
     return retries
 
 
-def _fail_entries(entries: list[_Entry]) -> None:
+def _fail_entries(entries: list[_PendingOperation]) -> None:
     _complete_entries(entries, [Result(entry.operation.id, Status.UNKNOWN) for entry in entries])
 
 
@@ -282,7 +284,7 @@ async def run_gateway(context: NodeContext) -> None:
         deadline = time.monotonic() + _RETRY_TIMEOUT_SECONDS
         for operation in operations:
             route = routes[operation.group_index]
-            route.queue.append(_Entry(operation, session, deadline))
+            route.queue.append(_PendingOperation(operation, session, deadline))
             route.has_queued.set()
 
     async def wait_until_connected(_: None, __: Connection) -> None:

@@ -213,12 +213,6 @@ class Judge(FailureGuard):
         writers: Int64Array = heap[nodes[has_open | has_unknown] + h.KEY]
         return writers
 
-    def get_writer_sequences(self) -> tuple[Int64Array, Int64Array]:
-        """Return the writers that have records, in ascending order, and their last sequences."""
-        heap, nodes = self._state.heap, self._state.get_writer_nodes()
-        nodes = nodes[heap[nodes + h.LAST_SEQUENCE] | heap[nodes + h.LAST_NUMBER] != 0]
-        return heap[nodes + h.KEY], heap[nodes + h.LAST_SEQUENCE]
-
     def check_invariants(self) -> None:
         """Raise InvariantError if the state in memory is inconsistent."""
         invariants.check_invariants(self._state.heap, self._state.slots, self._state.dirty)

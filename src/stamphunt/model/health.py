@@ -20,7 +20,7 @@ from stamphunt.model.run import RunSpec
 Indexes = Collection[int] | None
 
 
-class _NodeFaults:
+class _NodeEvents:
     """The faults of one node."""
 
     def __init__(self) -> None:
@@ -90,7 +90,7 @@ class ReplicaSetHealth:
         self._open_events: dict[str, FaultEvent] = {}
         self._ends: list[tuple[float, str]] = []  # of faults, ascending, with the event ID
         self._revisions: dict[str, int] = {}  # by event ID, ascending
-        self._nodes: defaultdict[EventRole, dict[int, _NodeFaults]] = defaultdict(dict)
+        self._nodes: defaultdict[EventRole, dict[int, _NodeEvents]] = defaultdict(dict)
         self._stalls: dict[int, _Intervals] = {}  # by machine index
         self._last_damage_ids: dict[EventRole, str] = {}
         self._audited_seconds: dict[tuple[int, ...], float] = {}
@@ -115,7 +115,7 @@ class ReplicaSetHealth:
             stalls = self._stalls.setdefault(event.index, _Intervals())
             stalls.add_interval(event.begin_seconds, event.end_seconds)
             return
-        node = self._nodes[event.role].setdefault(event.index, _NodeFaults())
+        node = self._nodes[event.role].setdefault(event.index, _NodeEvents())
         node.apply_event(event, is_new=previous is None)
         if previous is None and event.action in DESTRUCTIVE_ACTIONS:
             self._last_damage_ids[event.role] = event.id
@@ -179,11 +179,6 @@ class ReplicaSetHealth:
             for window, end_seconds in node.last_end_by_window.items()
         )
         return max(deadlines, default=0.0)
-
-    def get_healing_servers(self, now_seconds: float) -> list[int]:
-        """Return the servers whose faults have ended, but whose heal deadline has not passed."""
-        servers = sorted(self._nodes["server"])
-        return [s for s in servers if now_seconds < self.get_heal_deadline([s]) < math.inf]
 
     def compute_deadline(
         self, servers: Indexes, start_seconds: float, duration: float, hosts: Indexes = ()
@@ -249,13 +244,13 @@ class ReplicaSetHealth:
             if server in nodes and nodes[server].last_damage_end_seconds > audit_seconds
         ]
 
-    def _select_nodes(self, role: EventRole, indexes: Indexes) -> list[_NodeFaults]:
+    def _select_nodes(self, role: EventRole, indexes: Indexes) -> list[_NodeEvents]:
         nodes = self._nodes[role]
         if indexes is None:
             return list(nodes.values())
         return [nodes[index] for index in indexes if index in nodes]
 
-    def _select_store_nodes(self, servers: Indexes) -> list[_NodeFaults]:
+    def _select_store_nodes(self, servers: Indexes) -> list[_NodeEvents]:
         return self._select_nodes("server", servers) + self._select_nodes("metadata", None)
 
     def _select_stalled_machines(self, role: Role, indexes: Indexes) -> set[int]:

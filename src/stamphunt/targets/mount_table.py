@@ -53,7 +53,7 @@ def read_fstab_mount_points() -> list[Path]:
     except OSError:
         return []
     return [
-        Path(row[1].replace("\\040", " ")).resolve()
-        for row in rows
-        if len(row) > 1 and not row[0].startswith("#") and row[1].startswith("/")
+        Path(mount_point.replace("\\040", " ")).resolve()
+        for device, mount_point, *_ in (row for row in rows if len(row) > 1)
+        if not device.startswith("#") and mount_point.startswith("/")
     ]

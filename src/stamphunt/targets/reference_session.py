@@ -34,7 +34,7 @@ class _Submission:
     piece_counts: list[int]  # per request: its operations without a result
 
 
-class _Piece(Struct, gc=False):
+class _RequestPiece(Struct, gc=False):
     """The part of a request that one operation covers."""
 
     submission: _Submission
@@ -62,7 +62,7 @@ class ReferenceSession:
         self.session_id = session_id
         self._client = GatewayClient(network, host_index, self._apply_results)
         self._ids = itertools.count()
-        self._pieces: dict[int, _Piece] = {}  # by operation ID
+        self._pieces: dict[int, _RequestPiece] = {}  # by operation ID
         # By group index: the latest `committed_at`, minus the local time of its arrival.
         self._clock_offsets: dict[int, float] = {}
         self._fences: dict[int, asyncio.Future[bool]] = {}
@@ -98,7 +98,9 @@ class ReferenceSession:
                 if is_write:
                     operation.data = bytes(submission.buffer[start * size : (start + count) * size])
                 operations.append(operation)
-                self._pieces[operation.id] = _Piece(submission, index, group_index, start, count)
+                self._pieces[operation.id] = _RequestPiece(
+                    submission, index, group_index, start, count
+                )
                 piece_counts[index] += 1
                 start += count
         self._client.submit(operations)

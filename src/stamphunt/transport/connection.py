@@ -57,7 +57,7 @@ class Handler(NamedTuple):
     takes_reply: bool  # its second argument is a Receiver, not the connection
 
 
-class _Reply(Struct, gc=False):
+class _DeferredReply(Struct, gc=False):
     connection: "Connection"
     request_id: int | None  # None for a notification
 
@@ -234,7 +234,7 @@ class Connection(asyncio.Protocol):
         request = method.decode_request(body)
         try:
             if takes_reply:
-                function(request, _Reply(self, request_id))
+                function(request, _DeferredReply(self, request_id))
             elif (result := function(request, self)) is not None and isawaitable(result):
                 task = asyncio.ensure_future(result)
                 self._tasks.add(task)

@@ -48,7 +48,7 @@ class WriterSpool:
     aborted_count: int = 0
 
 
-class _Progress(NamedTuple):
+class _SpoolProgress(NamedTuple):
     """What a shipment covers of one spool."""
 
     spool: WriterSpool
@@ -64,7 +64,7 @@ class Shipment:
 
     records: RecordArray
     scan: ScanTimes | None
-    progress: list[_Progress]
+    progress: list[_SpoolProgress]
     payload_paths: list[Path] = field(default_factory=list)
 
 
@@ -263,10 +263,10 @@ class HostSpools:
         events.count = count
         return True
 
-    def _take_progress(self, spool: WriterSpool) -> _Progress:
+    def _take_progress(self, spool: WriterSpool) -> _SpoolProgress:
         due_at, spool.first_unshipped_due_at = spool.first_unshipped_due_at, NEVER
         planned_end = spool.file.arrays.header.item(layout.PLANNED_END)
-        return _Progress(spool, planned_end, due_at, spool.collected_count, spool.is_closed)
+        return _SpoolProgress(spool, planned_end, due_at, spool.collected_count, spool.is_closed)
 
     def _discard_spool(self, writer: int, cause: str) -> None:
         logger.error("the unconfirmed outcomes of writer=%d are lost: %s", writer, cause)
