@@ -18,6 +18,7 @@ _UNRELATED_KINDS = {
     "unreadable": {"stale_read", "torn_block", "wrong_size", "late_heal"},
     "copy_count": {"stale_read", "corrupt_block", "torn_block", "wrong_size", "late_heal"},
 }
+_UNREAD_COPIES_PATTERN = "are pending|not audited|cannot be read|no progress|gave up waiting"
 
 
 class PropertyViolation(NamedTuple):
@@ -69,8 +70,8 @@ def _check_correct_store(result):
     return ""
 
 
-def _exceeds_limit(result):
-    """Return whether the case's faults exceed the limit that the verdict's first reason names."""
+def _exceeds_limit(result, reason=None):
+    """Return whether the faults exceed the limit that `reason` (default: the first) names."""
     case = result.case
     stall_seconds = sum(fault.seconds for _, fault in result.injections if fault.action == "stall")
     outage_seconds = sum(fault.seconds for _, fault in result.injections if _blocks_audit(fault))
@@ -79,15 +80,14 @@ def _exceeds_limit(result):
     has_lost_coordinator |= any(_stops_coordinator(fault) for _, fault in result.injections)
     conditions = {
         "min_fault_fraction": has_lost_coordinator,
-        "are pending|not audited|cannot be read|no progress|gave up waiting": outage_seconds
-        >= _FINAL_TIMEOUT_SECONDS,
+        _UNREAD_COPIES_PATTERN: outage_seconds >= _FINAL_TIMEOUT_SECONDS,
         "min_load_fraction": case.list_lost_hosts() and outage_seconds > case.load_seconds / 2,
         "max_stall_fraction": stall_seconds > case.load_seconds / 2,
         "a client host lost its last outcomes|client_host_lost": case.list_lost_hosts(),
         "the faults had no effect": has_lost_coordinator
         or result.faulted_write_count < _MIN_FAULTED_WRITE_COUNT,
     }
-    reason = result.report.reasons[0]
+    reason = reason or result.report.reasons[0]
     return any(is_met and re.search(pattern, reason) for pattern, is_met in conditions.items())
 
 
@@ -109,14 +109,27 @@ def _check_breaches(result):
     if not breaches or report.outcome in ("fail", "refused"):
         return ""
     is_only_stored = all(item.source == "stored" for item in breaches)
-    if report.outcome == "pending" and is_only_stored and _exceeds_limit(result):
-        return ""  # nobody could read the copies
+    if is_only_stored and _has_unreadable_copies(result):
+        return ""
     subject = f"{result.case.defect.subject}, {breaches[0].source}"
     if not report.finding_count:
         return f"2: a breach ({subject}) got no finding, and the verdict {report.outcome}"
     if report.outcome == "pass" and not all(_may_be_waived(result, item) for item in breaches):
         return f"3: a waiver that does not match hid a breach ({subject})"
     return ""
+
+
+def _has_unreadable_copies(result):
+    """A second exceeded limit turns `pending` into `inconclusive`, which keeps both reasons."""
+    report = result.report
+    is_pending = report.outcome == "pending" or (
+        report.outcome == "inconclusive"
+        and any(
+            re.search(_UNREAD_COPIES_PATTERN, reason) and _exceeds_limit(result, reason)
+            for reason in report.reasons
+        )
+    )
+    return is_pending and _exceeds_limit(result)
 
 
 def _may_be_waived(result, breach):
