@@ -13,11 +13,15 @@ Such a finding is never a `lost_write`, but [one can replace it](bug-partial-com
 
 **Cost.** One more placement query and comparison for such blocks.
 
-**Open.** If the stale copy's own scanner or the coordinator is paused from the deadline until the heal, nothing can read the copy,
-and that deadline is neither checked nor counted. A correct store looks the same, so `inconclusive` would hit it too.
-`test_late_heal_does_not_pass_while_the_scanners_are_paused` is expected to fail. A zeroed or absent copy is not reported while its peers keep moving, because a
-move away and back explains it. A silent peer still hides a late heal if the adapter lacks `read_cached`:
-`test_stale_copy_is_reported_without_its_peer_and_without_cached_reads` is expected to fail. No fix was tried.
+**Later fixes.** Without `read_cached`, no copy is known to be wrong, so the readable ones were never compared alone. And one
+comparison covered all due blocks, so the silent scanner of an unrelated server discarded it. The queue now names its silent scanners,
+and their extents get a comparison of their own. Any comparison that fails on a server is repeated without that server.
+
+**Open.** A zeroed or absent copy is reported as soon as one comparison overlaps no move. If the version changes during every
+comparison, a correct store gives the same answers: it moves that copy away and back, and has a heal window to fill it. A version does not
+say which copy has moved, so no fix is possible. `test_zeroed_copy_is_reported_while_its_peers_keep_moving[1]` is expected to fail.
+See also [deadlines during an outage of the checker](bug-deadline-during-a-checker-outage.md).
 
 **Tests.** `test_stale_copy_is_reported_while_its_peers_cannot_be_read`, `test_stale_copy_is_reported_while_its_peers_keep_moving` and
-`test_crash_of_an_unreadable_peer_postpones_the_deadline` in tests/audit/recheck/test_heal_deadlines.py.
+`test_crash_of_an_unreadable_peer_postpones_the_deadline` in tests/audit/recheck/test_heal_deadlines.py. For the later fixes:
+`test_stale_copy_is_reported_without_its_peer_and_without_cached_reads` and `test_deadline_is_enforced_while_another_servers_scanner_is_paused`.

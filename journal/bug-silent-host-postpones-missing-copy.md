@@ -12,7 +12,10 @@ Any quiescent block that the search sees dates its extent. Converting positions 
 
 **Cost.** Usually one more search for each under-replicated extent that is not prefilled.
 
-**Open.** The deadline is still late by the delay if the judge process itself answers late and all those blocks are written meanwhile,
-or if the first write is not judged until the delay ends. `test_slow_judge_does_not_postpone_a_missing_copy` is expected to fail.
+**A slow judge.** The deadline was still late if the judge itself answered late, and all blocks were written meanwhile: a block's state
+has only its last change. After a search of over 0.5 s, the coordinator now looks up the earliest acknowledgement among the last 50 operations
+of the extent's first block, and dates the data at the first generation after it. These lookups end after 2 s per search, and further
+extents keep the later date. Tests: `test_slow_judge_does_not_postpone_a_missing_copy` and
+`test_first_write_during_a_slow_search_is_dated_by_the_next_generation`.
 
 **Test.** `test_blocked_generation_does_not_postpone_the_deadline_of_old_data` in tests/audit/scheduler/test_first_writes.py.

@@ -16,20 +16,7 @@ from tests.audit.scheduler.test_moving_extents import CHUNKS, WINDOW
 from tests.support.audit import start_cluster
 
 
-@pytest.mark.parametrize(
-    "delay_share",
-    [
-        0.0,
-        pytest.param(
-            0.5,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="overwritten data is dated at the judge's reply",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("delay_share", [0.0, 0.5])
 async def test_slow_judge_does_not_postpone_a_missing_copy(tmp_path, monkeypatch, delay_share):
     get_history = Judges.get_history
 
@@ -67,6 +54,28 @@ async def test_slow_journal_does_not_shorten_the_window_of_a_first_write(
             patch.setattr(Judges, "take_generation", take_delayed_generation)
             await cluster.auditor._redundancy.detect_first_writes()
         assert await count_findings_after(cluster, 0.7 * WINDOW) == 0
+
+
+async def test_first_write_during_a_slow_search_is_dated_by_the_next_generation(
+    tmp_path, monkeypatch
+):
+    plan_batch = Judges.plan_batch
+
+    async def plan_delayed_batch(judges, *arguments, **options):
+        for _ in range(2):
+            cluster.faults.advance(0.4 * WINDOW)
+            await cluster.write(ADDRESS)
+            generation = await cluster.auditor._environment.take_generation()
+        await judges.wait_for_generation(generation.positions)
+        return await plan_batch(judges, *arguments, **options)
+
+    async with start_cluster(tmp_path, heal_window=WINDOW, **CHUNKS) as cluster:
+        await list_empty_chunk_on_two_servers(cluster)
+        with monkeypatch.context() as patch:
+            patch.setattr(Judges, "plan_batch", plan_delayed_batch)
+            await cluster.auditor._redundancy.detect_first_writes()
+        assert await count_findings_after(cluster, 0.4 * WINDOW) == 0
+        assert await count_findings_after(cluster, 0.3 * WINDOW) == 1
 
 
 async def compare_readable_copies(cluster, unread_servers):

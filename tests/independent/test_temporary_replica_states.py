@@ -145,18 +145,7 @@ def test_failed_write_must_be_complete_a_heal_window_after_late_write_window(
     assert report.outcome == expected, report
 
 
-@pytest.mark.parametrize(
-    "paused_processes",
-    [
-        [],
-        pytest.param(
-            ["relay-0"],
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="recorded invalid bytes are dropped"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("paused_processes", [[], ["relay-0"]])
 def test_late_heal_of_a_torn_write_of_a_silent_host_fails(paused_processes):
     report = run_with_late_heal(paused_processes, host_index=0, damage="tear")
     assert report.outcome == "fail", report

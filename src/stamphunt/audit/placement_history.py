@@ -18,6 +18,8 @@ from stamphunt.model.placement_index import PlacementIndex
 from stamphunt.model.run import RunSpec
 from stamphunt.model.timeline import FaultView
 
+_MAX_CONFIRMATION_DELAY_SECONDS = 600.0  # from a read until its placement query
+
 
 @dataclass(eq=False)
 class PlacementChange:
@@ -67,6 +69,8 @@ class PlacementHistory:
         self._faults = faults
         self._arrivals: dict[tuple[int, int], PlacementChange] = {}  # by extent and new server
         self.reshaped_seconds = -math.inf
+        # With the keys of `_arrivals`, for a read that is confirmed over a heal window later.
+        self.expired_arrival_deadlines: dict[tuple[int, int], float] = {}
         self._next_expiry_seconds = -math.inf
         self._first_query_seconds = math.inf
         self._earlier_query_seconds: dict[
@@ -135,10 +139,14 @@ class PlacementHistory:
         if now >= self._next_expiry_seconds:
             window = self._contract.heal_window
             self._next_expiry_seconds = now + window
-            self._arrivals = {
-                key: change
-                for key, change in self._arrivals.items()
-                if self.get_change_deadline(change) > now - window
+            for key, change in list(self._arrivals.items()):
+                if (deadline := self.get_change_deadline(change)) <= now - window:
+                    del self._arrivals[key]
+                    self.expired_arrival_deadlines[key] = deadline
+            self.expired_arrival_deadlines = {
+                key: deadline
+                for key, deadline in self.expired_arrival_deadlines.items()
+                if deadline > now - _MAX_CONFIRMATION_DELAY_SECONDS
             }
 
     def record_data(self, extent: int, change: PlacementChange, seconds: float) -> None:

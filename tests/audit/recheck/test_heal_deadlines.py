@@ -1,5 +1,6 @@
 """A copy's heal deadline depends on its own block and servers, and on nothing else."""
 
+import itertools
 import math
 
 import numpy as np
@@ -9,6 +10,7 @@ from msgspec import structs
 from stamphunt.audit.extent_map import ExtentMap
 from stamphunt.audit.locator import Locator
 from stamphunt.findings.ledger import FindingLedger
+from stamphunt.model.content import PREFILL_STAMP
 from stamphunt.model.health import ReplicaSetHealth
 from stamphunt.model.layout import make_address
 from stamphunt.model.records import RecordKind
@@ -19,6 +21,7 @@ from tests.audit.recheck.test_recheck_queue import (
     list_held_blocks,
     wait_for_generations,
 )
+from tests.audit.scheduler.test_moving_extents import CHUNKS
 from tests.support.audit import start_cluster
 from tests.support.nodes import wait_until
 
@@ -72,8 +75,9 @@ async def test_crash_of_an_unreadable_peer_postpones_the_deadline(tmp_path):
     assert cluster.ledger.count == 0
 
 
-async def test_stale_copy_is_reported_while_its_peers_keep_moving(tmp_path, monkeypatch):
-    query_locations, versions = Locator.query_locations, iter(range(1, 1 << 30))
+def change_version_repeatedly(monkeypatch, queries_per_version):
+    query_locations = Locator.query_locations
+    versions = (2 + count // queries_per_version for count in itertools.count())
 
     async def query_new_versions(locator, extent_group):
         locations, version = (
@@ -85,11 +89,42 @@ async def test_stale_copy_is_reported_while_its_peers_keep_moving(tmp_path, monk
         )
 
     monkeypatch.setattr(Locator, "query_locations", query_new_versions)
+
+
+async def test_stale_copy_is_reported_while_its_peers_keep_moving(tmp_path, monkeypatch):
+    change_version_repeatedly(monkeypatch, queries_per_version=1)
     async with start_cluster(tmp_path, **EARLY) as cluster:
         await cluster.start_rechecks()
         await leave_stale_copy(cluster)
         cluster.faults.advance(WINDOW)
         await wait_until(lambda: cluster.ledger.count)
+    assert cluster.list_findings() == [("replica_mismatch", 7, [1])]
+
+
+@pytest.mark.parametrize(
+    "queries_per_version",
+    [
+        4,
+        pytest.param(
+            1,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a move away and back explains zeros"
+            ),
+        ),
+    ],
+)
+async def test_zeroed_copy_is_reported_while_its_peers_keep_moving(
+    tmp_path, monkeypatch, queries_per_version
+):
+    change_version_repeatedly(monkeypatch, queries_per_version)
+    async with start_cluster(tmp_path, **EARLY) as cluster:
+        driver = cluster.auditor._recheck
+        await cluster.write(7)
+        cluster.store.write_bytes(1, 7, bytes(cluster.layout.block_size))
+        generation = await driver._environment.take_generation()
+        cluster.faults.advance(WINDOW)
+        for _ in range(4):
+            await driver._overdue._confirm_blocks(np.array([7]), generation)
     assert cluster.list_findings() == [("replica_mismatch", 7, [1])]
 
 
@@ -134,9 +169,50 @@ async def test_waiver_covers_a_partial_comparison_only_with_a_correct_copy(
     assert (group.kind, group.unclassified_count) == ("replica_mismatch", may_be_lost)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only cached reads detect a silent peer"
-)
+@pytest.mark.parametrize(("read_share", "is_expected_due"), [(0.5, False), (1.1, True)])
+async def test_late_confirmation_keeps_the_heal_window_of_a_new_copy(
+    tmp_path, read_share, is_expected_due
+):
+    async with start_cluster(tmp_path, **EARLY, **CHUNKS) as cluster:
+        driver, locator, addresses = (
+            cluster.auditor._recheck,
+            cluster.investigator.locator,
+            np.array([7]),
+        )
+        await cluster.write(7)
+        await locator.cache.refresh()
+        generation = await driver._environment.take_generation()
+        cluster.faults.advance(WINDOW)
+        cluster.store.move_copy(7, 2, 4)
+        await locator.cache.refresh()
+        read_seconds = cluster.faults.get_time() + read_share * WINDOW
+        cluster.faults.advance(3 * WINDOW)
+        is_due = await driver.comparator.confirm_earlier_read(
+            await locator.locate_blocks(addresses),
+            addresses,
+            np.full((3, 1), PREFILL_STAMP),
+            generation,
+            read_seconds,
+        )
+    assert is_due[:, 0].tolist() == [True, True, is_expected_due]
+
+
+async def test_record_from_before_a_late_heal_is_no_recurrence(tmp_path):
+    async with start_cluster(tmp_path, **EARLY) as cluster:
+        driver = cluster.auditor._recheck
+        stamp = await cluster.write(7, servers=[0, 2])
+        generation = await driver._environment.take_generation()
+        cluster.faults.advance(WINDOW)
+        await driver.unreported.read_blocks(np.array([7]), generation)
+        (record,) = driver.unreported.list_copies()
+        cluster.store.apply_write(7, stamp)
+        await cluster.start_rechecks()
+        await wait_until(lambda: cluster.list_findings() == [("late_heal", 7, [1])])
+        driver.unreported.add_copies([record])
+        await driver.unreported.judge_copies()
+    assert cluster.list_findings() == [("late_heal", 7, [1])]
+
+
 async def test_stale_copy_is_reported_without_its_peer_and_without_cached_reads(tmp_path):
     async with start_cluster(tmp_path, **EARLY) as cluster:
         driver = cluster.auditor._recheck

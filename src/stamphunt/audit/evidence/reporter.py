@@ -94,6 +94,11 @@ class Reporter:
         """Return whether the verdict is `fail`, whatever else is found."""
         return self._collector.ledger.has_final_failure()
 
+    def has_late_heal(self, address: int, content: int) -> bool:
+        """Return whether that copy of the block has an unwaived `late_heal`."""
+        pair = np.array([address]), np.array([content])
+        return not self._collector.ledger.select_new(FindingKind.LATE_HEAL, *pair).item()
+
     def create_finding(
         self,
         kind: FindingKind,

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Set
 from dataclasses import replace
 from typing import NoReturn
 
@@ -23,7 +23,7 @@ from stamphunt.audit.scheduler.environment import (
 from stamphunt.audit.scope import NO_ADDRESSES, Ranges, merge_addresses
 from stamphunt.audit.worker.protocol import ComparisonRequest
 from stamphunt.audit.worker.sources import SourceError
-from stamphunt.model.arrays import Int64Array
+from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.runtime.tasks import gather_results
 from stamphunt.transport.method import RpcError
 
@@ -47,6 +47,7 @@ class OverdueBlocks:
         self._dismiss_blocks = dismiss_blocks
         self._due_blocks = DueBlocks()
         self._unread_servers: dict[int, list[int]] = {}  # by due block with a wrong copy
+        self._silent_servers: set[int] = set()  # of the offers since the last round
         self._undecided: list[UndecidedBlocks] = []
         self._running_addresses = NO_ADDRESSES
         self._has_pass_ended = asyncio.Event()
@@ -57,6 +58,7 @@ class OverdueBlocks:
     ) -> None:
         """`addresses` are those of `offer` for which `generation` is a heal window old."""
         self._due_blocks.add_blocks(addresses, generation)
+        self._silent_servers.update(offer.silent_servers)
         self._unread_servers |= dict.fromkeys(
             offer.partly_read_addresses.tolist(), offer.unread_servers
         )
@@ -85,25 +87,27 @@ class OverdueBlocks:
         groups = self._due_blocks.take_blocks(max(_MAX_BLOCKS - len(self._running_addresses), 0))
         due_items = self._take_due_items()
         unread_servers, self._unread_servers = self._unread_servers, {}
+        silent_servers, self._silent_servers = self._silent_servers, set()
         parts = [addresses for addresses, _ in groups]
         taken = merge_addresses([*parts, *(item.observation.addresses for item in due_items)])
         self._running_addresses = merge_addresses([self._running_addresses, taken])
         calls = [self._recheck_blocks(due_items)]
         for addresses, generation in groups:
-            calls.append(self._confirm_blocks(addresses, generation))
+            calls.append(self._confirm_blocks(addresses, generation, silent_servers))
             if partly_read := sorted(unread_servers.keys() & addresses.tolist()):
                 servers = {server for address in partly_read for server in unread_servers[address]}
                 calls.append(
                     self._confirm_single_copies(np.array(partly_read), generation, servers)
                 )
         try:
-            await gather_results(calls)
-        except RpcError as error:
-            logger.info("cannot confirm the overdue blocks: %s", error)
+            await gather_results(map(_log_failure, calls))
         finally:
             self._running_addresses = np.setdiff1d(self._running_addresses, taken, True)
 
-    async def _confirm_blocks(self, addresses: Int64Array, generation: Generation) -> None:
+    async def _confirm_blocks(
+        self, addresses: Int64Array, generation: Generation, silent_servers: Set[int] = frozenset()
+    ) -> None:
+        """Only the extents of `silent_servers` wait for the timeouts of their scanners."""
         environment = self._environment
         due_extents = await environment.locate_due_extents(addresses, generation)
         if (is_unplaced := due_extents.count_copies() == 0).any():  # RedundancyWatch has these
@@ -117,7 +121,14 @@ class OverdueBlocks:
             if len(outcome.void_addresses):
                 await self._confirm_single_copies(outcome.void_addresses, generation, set())
 
-        await visit_readable_extents(due_extents, compare_extents)
+        async def confirm_extents(extent_map: ExtentMap) -> None:
+            if failed_servers := await visit_readable_extents(extent_map, compare_extents):
+                unread = _select_server_blocks(extent_map, addresses, failed_servers)
+                await self._confirm_single_copies(unread, generation, failed_servers)
+
+        is_silent = _mark_server_extents(due_extents, silent_servers)
+        parts = map(due_extents.select_extents, (~is_silent, is_silent))
+        await gather_results(_log_failure(confirm_extents(part)) for part in parts)
 
     async def _confirm_single_copies(
         self, addresses: Int64Array, generation: Generation, excluded_servers: set[int]
@@ -136,7 +147,9 @@ class OverdueBlocks:
             await self._compare_blocks(extent_map, held, generation, listed)
 
         readable = listed.remove_servers(excluded_servers.__contains__)
-        await visit_readable_extents(readable, compare_extents)
+        if failed_servers := await visit_readable_extents(readable, compare_extents):
+            unread = _select_server_blocks(readable, addresses, failed_servers)
+            await self._confirm_single_copies(unread, generation, excluded_servers | failed_servers)
 
     async def _compare_blocks(
         self,
@@ -183,3 +196,23 @@ class OverdueBlocks:
                 )
         self._due_blocks.remove_blocks(decided)
         self._dismiss_blocks(decided)
+
+
+async def _log_failure(call: Awaitable[None]) -> None:
+    """An RpcError of `call` must not cancel the comparisons that have already read their copies."""
+    try:
+        await call
+    except RpcError as error:
+        logger.info("cannot confirm the overdue blocks: %s", error)
+
+
+def _mark_server_extents(extent_map: ExtentMap, servers: Set[int]) -> BoolArray:
+    return extent_map.mark_extents(lambda _, location: not servers.isdisjoint(location.servers))
+
+
+def _select_server_blocks(
+    extent_map: ExtentMap, addresses: Int64Array, servers: set[int]
+) -> Int64Array:
+    """Return the `addresses` that have a copy on one of `servers` in `extent_map`."""
+    mask = _mark_server_extents(extent_map, servers)
+    return addresses.compress(extent_map.extent_group.select_extents(mask).contains(addresses))

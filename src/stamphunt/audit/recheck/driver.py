@@ -7,7 +7,9 @@ import asyncio
 import bisect
 import contextlib
 import logging
+import math
 from collections import deque
+from collections.abc import Sequence
 from typing import NoReturn
 
 import numpy as np
@@ -17,7 +19,13 @@ from stamphunt.audit.evidence.investigator import Investigator
 from stamphunt.audit.extent_map import Servers
 from stamphunt.audit.recheck import protocol
 from stamphunt.audit.recheck.confirmation import OverdueBlocks
-from stamphunt.audit.recheck.protocol import PassReply, PassRequest, ServerFaults
+from stamphunt.audit.recheck.protocol import (
+    MAX_PASS_DELAY_SECONDS,
+    IdleRead,
+    PassReply,
+    PassRequest,
+    ServerFaults,
+)
 from stamphunt.audit.recheck.recovery import HealHistogram, RecoveryTracker
 from stamphunt.audit.recheck.scrub import Scrubber
 from stamphunt.audit.recheck.subjects import Backlog, RecheckSubjects, merge_backlogs
@@ -33,6 +41,7 @@ from stamphunt.model.arrays import Int64Array
 from stamphunt.model.fault_event import collect_servers
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.exemptions import count_exemption
+from stamphunt.runtime.tasks import gather_results
 from stamphunt.targets.placement_cache import get_placement_cache
 from stamphunt.transport.method import RpcError
 
@@ -40,6 +49,8 @@ logger = logging.getLogger(__name__)
 
 _SAVE_INTERVAL_SECONDS = 2.0
 _MAX_GENERATION_INTERVAL_SECONDS = 0.5  # by which a write's heal deadline can be enforced late
+_MAX_EXPIRED_GENERATIONS = 2048
+_PLACEMENT_TIMEOUT_SECONDS = 300.0
 _MAX_SAVED_GENERATIONS = 16
 _MAX_UNSENT_BLOCKS = 1 << 18
 _MAX_REQUEUED_BLOCKS = 1 << 16  # of all shards, after their queues were lost
@@ -97,13 +108,17 @@ class RecheckDriver:
             environment, self._recoveries, self._reported.add_blocks, self._dismissed.add_blocks
         )
         self.comparator = Comparator(environment, self.late_heals)
-        self._overdue = OverdueBlocks(environment, self.comparator, self._dismissed.add_blocks)
-        self.unreported = UnreportedWriteWatch(environment, self.comparator, self.late_heals)
+        # Unlike the final audit, these cannot repeat a read: a late heal erases what it has found.
+        comparator = Comparator(environment, self.late_heals, _PLACEMENT_TIMEOUT_SECONDS)
+        self._overdue = OverdueBlocks(environment, comparator, self._dismissed.add_blocks)
+        self.unreported = UnreportedWriteWatch(environment, comparator, self.late_heals)
         self._generations: deque[Generation] = deque()
+        self._expired_generations: deque[Generation] = deque(maxlen=_MAX_EXPIRED_GENERATIONS)
         self._server_faults = ServerFaults(np.zeros(0), np.zeros(0))
         self._health_revision = 0
         self._backlogs = [Backlog() for _ in environment.judges.shards]
         self._replies: dict[int, PassReply] = {}  # the latest, by shard
+        self._request_seconds: dict[int, float] = {}  # by shard with a running pass
         self._held: Int64Array | None = None  # of `_replies`
         self.subjects: list[RecheckSubjects] = []
         self.totals = RecheckTotals(self._recoveries.histogram)
@@ -143,6 +158,8 @@ class RecheckDriver:
                 group.create_task(scrubber.run(is_loading))
                 group.create_task(self._overdue.run())
                 group.create_task(self.unreported.run())
+                for shard in environment.judges.shards:
+                    group.create_task(self._read_during_late_passes(shard))
             while True:
                 self._update_server_faults()
                 if has_early_checks:
@@ -186,6 +203,7 @@ class RecheckDriver:
                 reported=self._reported.take_blocks(shard),
                 dismissed=self._dismissed.take_blocks(shard),
             )
+            self._request_seconds.setdefault(shard, now)
             try:
                 call = self._environment.judges.call
                 reply = await call(shard, protocol.RUN_PASS, (shard, request), timeout=None)
@@ -193,17 +211,49 @@ class RecheckDriver:
                 logger.warning("the recheck of shard %d failed: %s", shard, error)
                 self._suspects.add_blocks(request.suspects)
             else:
+                del self._request_seconds[shard]
                 previous = self._replies.get(shard)
                 is_new_queue = previous is None or previous.start_seconds != reply.start_seconds
                 self._apply_reply(shard, reply, is_new_queue)
                 await self._dispatch_due_blocks(shard, reply, settled)
                 self._overdue.start_round()
+                if reply.idle_reads:
+                    await self._record_idle_reads(reply.idle_reads)
                 if is_new_queue and self._follows_writes:
                     try:
                         await self._requeue_blocks(shard, previous)
                     except RpcError as error:
                         logger.warning("cannot requeue the blocks of shard %d: %s", shard, error)
             await asyncio.sleep(max(now + self._pass_interval - self._faults.get_time(), 0.0))
+
+    async def _read_during_late_passes(self, shard: int) -> NoReturn:
+        """Read the blocks that fall due while the queue of `shard` does not answer."""
+        while True:
+            await asyncio.sleep(self._pass_interval)
+            delay = self._faults.get_time() - self._request_seconds.get(shard, math.inf)
+            if delay < self._pass_interval + MAX_PASS_DELAY_SECONDS or shard not in self._replies:
+                continue
+            if generation := self._find_due_generation(None):
+                blocks = self._replies[shard].unmatched
+                if len(due := blocks.addresses[blocks.positions < generation.positions[shard]]):
+                    with contextlib.suppress(RpcError):
+                        blocks.remove_blocks(await self.unreported.read_blocks(due, generation))
+
+    async def _record_idle_reads(self, reads: list[IdleRead]) -> None:
+        generations = [*self._expired_generations, *self._generations]
+        try:
+            await gather_results(
+                self.unreported.record_idle_read(read, generation)
+                for read in reads
+                if (
+                    generation := self._search_generations(
+                        generations, read.location.servers, read.seconds
+                    )
+                )
+            )
+        except RpcError as error:
+            logger.warning("cannot confirm the reads between two passes: %s", error)
+            count_exemption(self._environment.context, UncheckedReason.UNKNOWN_LOCATION)
 
     async def _dispatch_due_blocks(
         self, shard: int, reply: PassReply, settled: Generation | None
@@ -306,18 +356,24 @@ class RecheckDriver:
         """Return the latest generation that is a heal window old on any server."""
         if settled := self._find_due_generation(None):
             while self._generations[0] is not settled:
-                self._generations.popleft()
+                self._expired_generations.append(self._generations.popleft())
             self._investigator.set_settled_positions(settled.positions)
         return settled
 
     def _find_due_generation(self, servers: Servers | None) -> Generation | None:
         """Return the latest one whose heal window has ended, with the stalls of `servers`."""
+        return self._search_generations(self._generations, servers, self._faults.get_time())
+
+    def _search_generations(
+        self, generations: Sequence[Generation], servers: Servers | None, seconds: float
+    ) -> Generation | None:
+        """Like `_find_due_generation`, among `generations` and at the time `seconds`."""
         count = bisect.bisect_right(
-            self._generations,
-            self._faults.get_time(),
+            generations,
+            seconds,
             key=lambda item: self._environment.compute_window_end(servers, item.seconds),
         )
-        return self._generations[count - 1] if count else None
+        return generations[count - 1] if count else None
 
     async def _save_totals(self) -> None:
         while self._stored:

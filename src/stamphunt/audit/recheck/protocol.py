@@ -11,8 +11,12 @@ from msgspec import Struct, field
 from stamphunt.audit.recheck.subjects import Backlog
 from stamphunt.audit.scope import NO_ADDRESSES
 from stamphunt.model.arrays import BoolArray, FloatArray, Int64Array
+from stamphunt.model.placement import LocatedExtent
 from stamphunt.model.run import RunSpec
 from stamphunt.transport.method import Method
+
+# After this and a pass interval without a message, each side reads the due blocks by itself.
+MAX_PASS_DELAY_SECONDS = 0.25
 
 _BATCHES_PER_SECOND = 2400  # of all shards to all servers
 _MIN_PASS_INTERVAL_SECONDS = 0.05
@@ -58,8 +62,30 @@ class PassRequest(Struct, kw_only=True):
 class OverdueOffer(Struct, array_like=True):
     addresses: Int64Array
     positions: Int64Array  # each block needs a start generation after its position
-    partly_read_addresses: Int64Array  # those with a wrong copy, and one that was not read
+    partly_read_addresses: Int64Array  # with a copy that may be wrong, and an unreadable one
     unread_servers: list[int]  # of the latter copies
+    silent_servers: list[int] = []  # whose scanners do not answer the queue
+
+
+class UnmatchedBlocks(Struct, array_like=True):
+    """The queued blocks with the earliest deadlines. They are read even while no pass runs."""
+
+    addresses: Int64Array = field(default_factory=lambda: NO_ADDRESSES)  # ascending
+    positions: Int64Array = field(default_factory=lambda: NO_ADDRESSES)  # as in `OverdueOffer`
+
+    def remove_blocks(self, addresses: Int64Array) -> None:
+        is_kept = ~np.isin(self.addresses, addresses)
+        self.addresses, self.positions = self.addresses[is_kept], self.positions[is_kept]
+
+
+class IdleRead(Struct, array_like=True):
+    """Unequal or invalid copies, which two direct reads found between two passes."""
+
+    address: int
+    location: LocatedExtent  # from a query before the reads, and from one after them
+    contents: tuple[int, ...]
+    invalid_bytes: dict[int, bytes]  # by content ID
+    seconds: float  # the reads began no earlier
 
 
 class PassReply(Struct, kw_only=True):
@@ -68,8 +94,10 @@ class PassReply(Struct, kw_only=True):
     held: Int64Array  # the blocks that writes must avoid
     overdue: OverdueOffer  # to be confirmed; offered again until they are dismissed
     healed: Int64Array  # reported blocks that match now; likewise
-    # Blocks with unequal copies and a write whose outcome a silent client host has not journaled.
+    # Blocks that may have a wrong copy, and a write whose outcome a silent host has not journaled.
     unreported: Int64Array = field(default_factory=lambda: NO_ADDRESSES)
+    unmatched: UnmatchedBlocks = field(default_factory=UnmatchedBlocks)
+    idle_reads: list[IdleRead] = []
     # The rest covers this pass only.
     heal_seconds: dict[int, float]  # by server: the longest time that a copy needed to match
     checked_write_count: int  # acknowledged block writes that were found on all replicas

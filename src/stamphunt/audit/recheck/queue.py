@@ -5,12 +5,18 @@ that a copy is wrong: only `Comparator` does. Times are run seconds.
 """
 
 import math
+from collections.abc import Collection
 
 import numpy as np
 
 from stamphunt.audit.recheck.holds import HoldPolicy
 from stamphunt.audit.recheck.intake import NewBlocks
-from stamphunt.audit.recheck.protocol import OverdueOffer, PassRequest, ServerFaults
+from stamphunt.audit.recheck.protocol import (
+    OverdueOffer,
+    PassRequest,
+    ServerFaults,
+    UnmatchedBlocks,
+)
 from stamphunt.audit.recheck.reader import NO_SERVER, Copies
 from stamphunt.audit.recheck.recent import RecentBlocks
 from stamphunt.audit.recheck.rows import (
@@ -33,6 +39,7 @@ _SURPLUS_COPY_COUNT = 2  # a store may list more copies than it promises, for ex
 _BACKOFF_SHARE_OF_AGE = 0.2  # also the relative error of a heal time
 _MAX_BACKOFF_SECONDS = 4.0
 _MAX_OFFERED_BLOCKS = 4096  # per pass
+_MAX_UNMATCHED_BLOCKS = 8192  # of all shards
 _REQUEUED_BLOCKS_PER_FAULT = 2048  # of all shards
 _MAX_REQUEUED_FAULTS = 16  # per pass
 
@@ -223,7 +230,9 @@ class RecheckQueue:
         healing_servers = [server for server, peak in peaks if 2 * counts[server] > peak]
         return self._holds.list_held_blocks(self._faults, healing_servers)
 
-    def offer_overdue_blocks(self, settled_position: int, unstalled_position: int) -> OverdueOffer:
+    def offer_overdue_blocks(
+        self, settled_position: int, unstalled_position: int, silent_servers: Collection[int] = ()
+    ) -> OverdueOffer:
         """Return those of this pass whose write and whose servers' faults are a heal window old.
 
         Two equal reads suffice: a silent client host can hold the judge up until a late heal.
@@ -234,17 +243,33 @@ class RecheckQueue:
         mask = self._table.select_open() & (
             (rows["wrong_seconds"] < rows["read_seconds"]) | (rows["wrong_seconds"] == math.inf)
         )
-        positions = np.maximum(np.minimum(rows["changed_position"], rows["unread_position"]), 0)
+        positions = self._table.compute_window_positions()
         mask &= positions < max(settled_position, unstalled_position)
         indexes = self._offer_rows(mask & ~self._select_near_fault(rows["servers"]))
         rows["unread_position"][indexes[positions[indexes] < settled_position]] = NO_POSITION
         addresses, servers = rows["address"][indexes], rows["servers"][indexes]
         is_unread = (rows["contents"][indexes] == UNREADABLE) & (servers != NO_SERVER)
         is_unread &= (rows["wrong_seconds"][indexes] < math.inf)[:, None]
+        has_no_read = (rows["contents"][indexes] == UNREADABLE).all(axis=1, keepdims=True)
+        is_unread |= has_no_read & np.isin(servers, list(silent_servers))
         unread_servers = np.unique(servers[is_unread]).tolist()
         return OverdueOffer(
-            addresses, positions[indexes], addresses[is_unread.any(axis=1)], unread_servers
+            addresses,
+            positions[indexes],
+            addresses[is_unread.any(axis=1)],
+            unread_servers,
+            sorted(silent_servers),
         )
+
+    def list_unmatched_blocks(self) -> UnmatchedBlocks:
+        """Up to a limit: first those with a wrong copy, and then those with an unread one."""
+        rows, positions = self._table.rows, self._table.compute_window_positions()
+        mask = self._table.select_open() & (rows["due_seconds"] < math.inf)
+        indexes = np.flatnonzero(mask & rows["is_pending"].any(axis=1))
+        order = np.lexsort((positions[indexes], rows["wrong_seconds"][indexes] == math.inf))
+        limit = math.ceil(_MAX_UNMATCHED_BLOCKS / self._spec.layout.shard_count)
+        indexes = np.sort(indexes[order[:limit]])
+        return UnmatchedBlocks(rows["address"][indexes], positions[indexes])
 
     def offer_healed_blocks(self) -> Int64Array:
         """Return the reported blocks that are no longer wrong, or that only a scan can read."""

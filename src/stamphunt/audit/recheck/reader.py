@@ -12,10 +12,11 @@ from stamphunt.audit.worker.sources import Source
 from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.content import UNREADABLE
 from stamphunt.model.layout import BLOCK_MASK
+from stamphunt.model.placement import LocatedExtent
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.tasks import gather_results
 from stamphunt.targets.placement_cache import get_placement_cache
-from stamphunt.targets.placement_client import PlacementClient
+from stamphunt.targets.placement_client import PlacementClient, PlacementUnavailableError
 from stamphunt.transport.method import RpcError, RpcTimeoutError
 
 logger = logging.getLogger(__name__)
@@ -47,12 +48,14 @@ class CopyReader:
         shard_seconds = compute_pass_interval(spec) / spec.layout.shard_count
         self._read_seconds = min(max(shard_seconds, _MIN_READ_SECONDS), _CALL_TIMEOUT_SECONDS / 8)
         self._paused_until: dict[int, float] = {}  # by server
+        self.silent_servers: set[int] = set()  # whose scanner has not answered the last call
+        self.has_outdated_locations = False  # a placement query has failed; the caller resets it
 
     async def read_copies(self, addresses: Int64Array, excluded_servers: set[int]) -> Copies:
         """A slow scanner reads only the first `addresses`. Raises PlacementUnavailableError."""
         geometry = await self._placement.get_geometry()
         extents, indexes = np.unique(geometry.get_extents(addresses), return_inverse=True)
-        locations = await self._placement.locate_extents(extents)
+        locations = await self._locate_extents(extents)
         width = self._max_copy_count
         padding = (NO_SERVER,) * width
         servers = np.array([(item.servers + padding)[:width] for item in locations])[indexes]
@@ -85,10 +88,21 @@ class CopyReader:
                 own_cells = cells[first_cells[0] : first_cells[-1] + request.counts[-1]]
                 copies.contents.put(own_cells[: len(contents)], contents)
                 copies.is_skipped.put(own_cells[len(contents) :], True)
+                self.silent_servers.discard(request.server_index)
+            else:
+                self.silent_servers.add(request.server_index)
 
         bounds = [*np.flatnonzero(is_first[starts]).tolist(), len(starts)]
         await gather_results(map(read_server, map(slice, bounds, bounds[1:])))
         return copies
+
+    async def _locate_extents(self, extents: Int64Array) -> list[LocatedExtent]:
+        """If the query fails, the last known locations still tell where to read."""
+        try:
+            return await self._placement.locate_extents(extents)
+        except PlacementUnavailableError:
+            known, self.has_outdated_locations = self._placement.index.locations, True
+            return [known.get(extent, LocatedExtent(())) for extent in extents.tolist()]
 
     async def _call_scanner(self, request: CachedReadRequest) -> Int64Array | None:
         server, get_time = request.server_index, asyncio.get_running_loop().time

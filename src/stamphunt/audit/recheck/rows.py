@@ -74,6 +74,12 @@ class BlockRows:
         rows["queued_seconds"][indexes] = np.minimum(earlier, seconds)
         self.update_rows(addresses, due_seconds=-math.inf, **fields)
 
+    def compute_window_positions(self) -> Int64Array:
+        """Return the position from which each block's heal window counts."""
+        positions = np.minimum(self.rows["changed_position"], self.rows["unread_position"])
+        result: Int64Array = np.maximum(positions, 0)
+        return result
+
     def select_reported(self) -> BoolArray:
         mask: BoolArray = self.rows["reported_seconds"] < math.inf
         return mask
@@ -87,10 +93,7 @@ class BlockRows:
         return mask
 
     def select_invalid(self) -> BoolArray:
-        contents = self.rows["contents"]
-        is_invalid = (contents < 0) & (contents != MISSING) & (contents != UNREADABLE)
-        mask: BoolArray = is_invalid.any(axis=1)
-        return mask
+        return select_invalid_bytes(self.rows["contents"])
 
     def remove_rows(self, mask: BoolArray) -> None:
         if mask.any():
@@ -113,6 +116,18 @@ def select_disagreements(contents: Int64Array) -> BoolArray:
     is_read = contents != UNREADABLE
     mask: BoolArray = (is_read & (contents != select_first(contents, is_read)[:, None])).any(axis=1)
     return mask
+
+
+def select_invalid_bytes(contents: Int64Array) -> BoolArray:
+    """Mark the rows of `contents` in which a copy has bytes that are not one version."""
+    is_invalid = (contents < 0) & (contents != MISSING) & (contents != UNREADABLE)
+    mask: BoolArray = is_invalid.any(axis=1)
+    return mask
+
+
+def select_unhealed(contents: Int64Array) -> BoolArray:
+    """Mark the rows of `contents` that no history allows after the heal window."""
+    return select_disagreements(contents) | select_invalid_bytes(contents)
 
 
 def select_first(values: Int64Array, mask: BoolArray) -> Int64Array:

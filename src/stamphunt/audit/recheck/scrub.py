@@ -159,6 +159,6 @@ class Scrubber:
             if result.second is not None:  # the other blocks are being written, which queues them
                 differences.append(result.second.addresses[result.second.select_suspects()])
 
-        is_complete = await visit_readable_extents(extent_map, compare_extents)
+        is_complete = not await visit_readable_extents(extent_map, compare_extents)
         end = end if end < self._files.ends[-1] else ADDRESS_LIMIT
         return _ScrubResult(end, merge_addresses(differences), is_complete)

@@ -1,6 +1,7 @@
 """The recheck queues of a judge process: one for each shard that the coordinator asks it for."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import time
@@ -8,6 +9,7 @@ import time
 import numpy as np
 from msgspec import structs
 
+from stamphunt.audit.recheck.idle_reader import MAX_IDLE_SECONDS, IdleReader
 from stamphunt.audit.recheck.intake import WriteIntake
 from stamphunt.audit.recheck.protocol import (
     RUN_PASS,
@@ -16,8 +18,8 @@ from stamphunt.audit.recheck.protocol import (
     compute_pass_interval,
 )
 from stamphunt.audit.recheck.queue import RecheckQueue
-from stamphunt.audit.recheck.reader import CopyReader
-from stamphunt.audit.recheck.unreported_scan import UnreportedWriteScan
+from stamphunt.audit.recheck.reader import NO_SERVER, Copies, CopyReader
+from stamphunt.audit.recheck.unreported_scan import MAX_WATERMARK_AGE_SECONDS, UnreportedWriteScan
 from stamphunt.audit.scope import NO_ADDRESSES, merge_addresses
 from stamphunt.audit.worker.observation import BlockHistory
 from stamphunt.judge.server_blocks import LIST_SERVER_BLOCKS, MAX_SERVER_BLOCKS
@@ -32,9 +34,7 @@ from stamphunt.targets.placement_client import PlacementUnavailableError
 
 logger = logging.getLogger(__name__)
 
-_MAX_IDLE_SECONDS = 20.0  # then another node may have had the shard, and its queue starts anew
 _MAX_BLOCKS_PER_READ = 1 << 16
-_MAX_WATERMARK_AGE_SECONDS = 1.5  # a client host that is not silent sends one at least every second
 _MIN_RELOCATION_INTERVAL_SECONDS = 1.0
 _INTERVAL_PER_QUERY_SECOND = 10  # so that slow queries leave the store to the load
 
@@ -43,7 +43,7 @@ class RecheckService:
     def __init__(self, context: NodeContext, judges: JudgeService) -> None:
         self._context = context
         self._judges = judges
-        self._max_idle_seconds = _MAX_IDLE_SECONDS + compute_pass_interval(context.spec)
+        self._max_idle_seconds = MAX_IDLE_SECONDS + compute_pass_interval(context.spec)
         self._shards: dict[int, _ShardRechecker] = {}
         context.network.register(RUN_PASS, lambda request, _: self._run_pass(*request))
         context.network.register(LIST_SERVER_BLOCKS, lambda request, _: self._list_blocks(*request))
@@ -81,12 +81,14 @@ class _ShardRechecker:
         self.queue = RecheckQueue(spec)
         self._reader = CopyReader(context, self.queue.max_copy_count)
         self._unreported = UnreportedWriteScan(spec, self._reader)
+        self._idle_reader = IdleReader(context, self._reader)
         self._checked_seconds = self._next_relocation_time = -math.inf
         self.lock = asyncio.Lock()
         self.used_at = math.inf
 
     async def run_pass(self, request: PassRequest) -> PassReply:
         queue, intake, faults = self.queue, self._intake, request.faults
+        idle_reads = self._idle_reader.stop_reading(request)
         if request.accepts_writes:
             self._judges.set_observer(self._shard, intake.add_records)
         recovering_servers = np.flatnonzero(faults.heal_deadlines > request.seconds).tolist()
@@ -94,7 +96,7 @@ class _ShardRechecker:
         queue.begin_pass(request, intake.take_blocks(recovering_servers), intake.position)
         if request.accepts_writes:
             await self._collect_unjudged_writes(request)
-        read_servers = [NO_ADDRESSES]
+        read_servers, self._reader.has_outdated_locations = [NO_ADDRESSES], False
         try:
             await self._relocate_blocks()
             read_servers.append(await self._read_due_blocks(faulty_servers))
@@ -104,17 +106,21 @@ class _ShardRechecker:
         except PlacementUnavailableError as error:
             logger.info("cannot recheck shard %d: %s", self._shard, error)
         backlog = queue.get_backlog()
-        if not len(queue.list_due_blocks()):  # the servers of an unread block are not known
+        # The servers of an unread block are not known.
+        if not (len(queue.list_due_blocks()) or self._reader.has_outdated_locations):
             self._checked_seconds = backlog.checked_seconds
+        self._idle_reader.start_reading(request, unmatched := queue.list_unmatched_blocks())
         return PassReply(
             start_seconds=self._start_seconds,
             backlog=structs.replace(backlog, checked_seconds=self._checked_seconds),
             held=merge_addresses([queue.list_held_blocks(), self._unreported.list_held_blocks()]),
             overdue=queue.offer_overdue_blocks(
-                request.settled_position, request.unstalled_position
+                request.settled_position, request.unstalled_position, self._reader.silent_servers
             ),
             healed=queue.offer_healed_blocks(),
-            unreported=self._unreported.suspect_addresses,
+            unreported=self._unreported.list_offered_blocks(request.seconds),
+            unmatched=unmatched,
+            idle_reads=idle_reads,
             heal_seconds=queue.heal_seconds,
             checked_write_count=queue.checked_write_count,
             matched_copy_count=queue.matched_copy_count,
@@ -125,7 +131,7 @@ class _ShardRechecker:
 
     async def _collect_unjudged_writes(self, request: PassRequest) -> None:
         """The ordering stage also has the writes that were journaled before this queue began."""
-        seconds = request.seconds - request.generation_seconds - _MAX_WATERMARK_AGE_SECONDS
+        seconds = request.seconds - request.generation_seconds - MAX_WATERMARK_AGE_SECONDS
         position = request.generation_position + round(seconds * 1e9)
         if stage := await self._judges.get_stage(self._shard):
             self._unreported.set_writes(stage.list_unreported_writes(position), request.seconds)
@@ -137,7 +143,8 @@ class _ShardRechecker:
         """A block that did not match may have moved."""
         now, addresses = time.monotonic(), self.queue.list_repeated_blocks()
         if len(addresses) and now >= self._next_relocation_time:
-            await self._placement.locate_addresses(addresses, fresh=True)
+            with contextlib.suppress(PlacementUnavailableError):
+                await self._placement.locate_addresses(addresses, fresh=True)
             interval = _INTERVAL_PER_QUERY_SECOND * (time.monotonic() - now)
             self._next_relocation_time = now + max(interval, _MIN_RELOCATION_INTERVAL_SECONDS)
 
@@ -146,6 +153,13 @@ class _ShardRechecker:
         if not len(addresses := self.queue.list_due_blocks()[:_MAX_BLOCKS_PER_READ]):
             return NO_ADDRESSES
         copies = await self._reader.read_copies(addresses, faulty_servers)
+        if self._reader.has_outdated_locations:  # a block without a known location stays due
+            if not (is_located := (copies.servers != NO_SERVER).any(axis=1)).any():
+                return NO_ADDRESSES
+            addresses, copies = (
+                addresses[is_located],
+                Copies._make(part[is_located] for part in copies),
+            )
         judge = await self._judges.get_judge(self._shard, self._intake.position)
         states = judge.get_block_states(addresses)
         is_lost = np.full(len(states), judge.history_lost)

@@ -1,21 +1,25 @@
 """Enforces the heal deadline of writes whose outcomes reach the log only after that deadline.
 
 While a client host is silent, nothing tells a late copy from a slow call. So the unequal copies of
-its writes are recorded, and judged once the log has the times of the calls.
+its writes are recorded, and judged once the log has the times of the calls. So are the copies that
+fall due while their shard's judge or the coordinator does not answer.
 """
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Iterable
-from itertools import starmap
+from functools import partial
+from itertools import chain, starmap
 from typing import NoReturn
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from stamphunt.audit.extent_map import ExtentMap, Servers
 from stamphunt.audit.recheck.due_blocks import DueBlocks
-from stamphunt.audit.recheck.protocol import compute_pass_interval
+from stamphunt.audit.recheck.protocol import IdleRead, compute_pass_interval
+from stamphunt.audit.recheck.rows import NO_POSITION, select_unhealed
 from stamphunt.audit.scheduler.comparator import Comparator
 from stamphunt.audit.scheduler.environment import (
     AuditEnvironment,
@@ -23,22 +27,28 @@ from stamphunt.audit.scheduler.environment import (
     visit_readable_extents,
 )
 from stamphunt.audit.scheduler.late_heals import LateHealWatch
+from stamphunt.audit.scope import NO_ADDRESSES, merge_addresses
 from stamphunt.audit.worker.observation import BlockHistory, Observation
+from stamphunt.judge.operation_index.operations import MAX_STAMPS
 from stamphunt.judge.ordering.proof import compute_order_proof
 from stamphunt.judge.protocol import GET_OPERATIONS
 from stamphunt.judge.results import BlockStates
 from stamphunt.model.accounting import UncheckedReason
 from stamphunt.model.arrays import Int64Array
-from stamphunt.model.content import MISSING, PREFILL_STAMP, ZEROS, make_stamp
+from stamphunt.model.content import MISSING, PREFILL_STAMP, UNREADABLE, ZEROS, make_stamp
 from stamphunt.model.findings import Operation
 from stamphunt.runtime.exemptions import count_exemption
 from stamphunt.runtime.tasks import gather_results
+from stamphunt.stamp.blocks import describe_sectors
 from stamphunt.transport.method import RpcError
 
 logger = logging.getLogger(__name__)
 
 _MAX_RECORDED_COUNT = 1024
+_MAX_KEPT_BYTES = 32 << 20
+_MAX_SAVED_BYTES = 128 << 10  # of those; a finding without its bytes is only counted
 _JUDGING_INTERVAL_SECONDS = 1.0
+_GENERATION_TIMEOUT_SECONDS = 0.5
 
 
 class UnequalCopies(Struct, frozen=True, array_like=True):
@@ -50,7 +60,8 @@ class UnequalCopies(Struct, frozen=True, array_like=True):
     is_due: tuple[bool, ...]  # by copy: no fault or move excuses it
     generation_position: int
     generation_seconds: float
-    end_position: int  # after the reads
+    end_position: int  # after the reads; NO_POSITION until the reference clock has answered
+    invalid_bytes: dict[int, bytes] = {}  # by content ID, as far as they were kept
 
     @property
     def key(self) -> tuple[object, ...]:
@@ -79,9 +90,16 @@ class UnreportedWriteWatch:
                 self._copies[item.key] = item
             else:
                 count_exemption(self._environment.context, UncheckedReason.RECHECK_LIMIT)
+        self._copies = {item.key: item for item in self.list_copies(_MAX_KEPT_BYTES)}
 
-    def list_copies(self) -> list[UnequalCopies]:
-        return list(self._copies.values())
+    def list_copies(self, max_byte_count: int = _MAX_SAVED_BYTES) -> list[UnequalCopies]:
+        """Return all records. Only the first ones keep their bytes, up to `max_byte_count`."""
+        copies = []
+        for item in self._copies.values():
+            max_byte_count -= sum(map(len, item.invalid_bytes.values()))
+            is_excess = item.invalid_bytes and max_byte_count < 0
+            copies.append(structs.replace(item, invalid_bytes={}) if is_excess else item)
+        return copies
 
     async def run(self) -> NoReturn:
         """The reads go on while `judge_copies` waits for a silent host's watermark."""
@@ -94,7 +112,7 @@ class UnreportedWriteWatch:
     async def judge_copies(self) -> None:
         """Report the recorded copies that the outcomes in the log prove to have been overdue."""
         async with self._judging_lock:
-            while copies := self.list_copies():
+            while copies := list(self._copies.values()):
                 try:
                     await self._judge_changed_blocks(copies)
                     return
@@ -106,18 +124,30 @@ class UnreportedWriteWatch:
         while True:
             await asyncio.sleep(compute_pass_interval(self._environment.context.spec))
             try:
-                await gather_results(starmap(self._read_blocks, self._due_blocks.take_blocks()))
+                await gather_results(starmap(self.read_blocks, self._due_blocks.take_blocks()))
             except RpcError as error:
                 logger.info("cannot read the blocks of unreported writes: %s", error)
 
-    async def _read_blocks(self, addresses: Int64Array, generation: Generation) -> None:
+    async def read_blocks(self, addresses: Int64Array, generation: Generation) -> Int64Array:
+        """Record the copies that may be overdue. It needs no judge, and raises RpcError.
+
+        Return the blocks that are recorded, or whose copies all hold one version.
+        """
+        finished = [NO_ADDRESSES]
+
         async def read_extents(extent_map: ExtentMap) -> None:
             held = addresses[extent_map.extent_group.contains(addresses)]
-            contents, is_due = await self._comparator.read_due_copies(extent_map, held, generation)
-            mask = is_due.any(axis=0) & (contents != contents[0]).any(axis=0)
+            found, is_due = await self._comparator.read_due_copies(extent_map, held, generation)
+            contents = found.contents
+            is_unhealed = select_unhealed(contents.T)
+            mask = is_due.any(axis=0) & is_unhealed
+            finished.append(held[is_due.all(axis=0) | ~is_unhealed])
             if not mask.any():
                 return
-            end_positions = await self._environment.judges.take_generation()
+            end_positions = [NO_POSITION] * self._layout.shard_count
+            with contextlib.suppress(TimeoutError):  # a silent judge may be the reference clock
+                async with asyncio.timeout(_GENERATION_TIMEOUT_SECONDS):
+                    end_positions = await self._environment.judges.take_generation()
             shards = self._layout.get_shard(held).tolist()
             holders = extent_map.get_holders(held)
             self.add_copies(
@@ -129,16 +159,47 @@ class UnreportedWriteWatch:
                     generation.positions[shards[index]],
                     generation.seconds,
                     end_positions[shards[index]],
+                    found.get_invalid_bytes(index, held.item(index)),
                 )
                 for index in np.flatnonzero(mask).tolist()
             )
 
         due_extents = await self._environment.locate_due_extents(addresses, generation)
         await visit_readable_extents(due_extents, read_extents)
+        return merge_addresses(finished)
+
+    async def record_idle_read(self, read: IdleRead, generation: Generation) -> None:
+        """`generation` was a heal window old at the time of `read`. Raises RpcError."""
+        addresses = np.array([read.address])
+        geometry = await self._environment.locator.get_geometry()
+        extent_group = geometry.create_extent_group(geometry.get_extents(addresses))
+        is_due = await self._comparator.confirm_earlier_read(
+            ExtentMap(extent_group, [read.location]),
+            addresses,
+            np.array(read.contents)[:, None],
+            generation,
+            read.seconds,
+        )
+        item = UnequalCopies(
+            read.address,
+            read.location.servers,
+            read.contents,
+            tuple(is_due[:, 0].tolist()),
+            generation.positions[self._layout.get_shard(read.address)],
+            generation.seconds,
+            NO_POSITION,
+            read.invalid_bytes,
+        )
+        self.add_copies([item] if is_due.any() else [])
 
     async def _judge_changed_blocks(self, copies: list[UnequalCopies]) -> None:
         judges, addresses = self._environment.judges, np.unique([item.address for item in copies])
         positions = await judges.take_generation()
+        for index, item in enumerate(copies):
+            if item.end_position == NO_POSITION and self._copies[item.key] is item:
+                position = positions[self._layout.get_shard(item.address)]
+                copies[index] = structs.replace(item, end_position=position)
+                self._copies[item.key] = copies[index]
         history = await judges.get_history(addresses, positions, positions)
         for item in copies:
             index = int(addresses.searchsorted(item.address))
@@ -158,44 +219,71 @@ class UnreportedWriteWatch:
     ) -> bool:
         """Return whether `item` is decided. `legal_stamps` are those at `positions`."""
         shard = self._layout.get_shard(item.address)
-        request = item.address, positions[shard], list(item.contents), positions[shard]
+        versions = [self._list_versions(item, content) for content in item.contents]
+        found_stamps = list(dict.fromkeys(chain(*versions)))
+        request = item.address, positions[shard], found_stamps + legal_stamps, positions[shard]
         operations = await self._environment.judges.call(shard, GET_OPERATIONS, request)
         writes = {
             make_stamp(operation.writer, operation.sequence): operation
             for operation in operations
             if operation.type == "write" and operation.begin < item.end_position
         }
-        is_stale = np.array([_is_overwritten(content, item, writes) for content in item.contents])
+        ended_stamps = {
+            stamp
+            for stamp, write in writes.items()
+            if (position := _get_last_position(write)) is not None
+            if position < item.generation_position
+        }
+        successors = [
+            stamp
+            for stamp in found_stamps
+            if stamp in ended_stamps and writes[stamp].outcome == "acknowledged"
+        ]
+        stale_stamps = {
+            stamp for stamp in found_stamps if _is_overwritten(stamp, successors, writes)
+        }
+        contents = np.array(item.contents)
+        is_stale = np.array([not stale_stamps.isdisjoint(stamps) for stamps in versions])
+        if successors and len(ended_stamps) == len(writes):  # each later write can cause these anew
+            is_stale |= np.isin(contents, (ZEROS, MISSING))
+            # `operations` has only the latest ones, so it may lack a write that is overwritten.
+            if set(successors) & set(legal_stamps) and len(request[2]) <= MAX_STAMPS:
+                is_stale |= (contents < ZEROS) & (contents != UNREADABLE)
+        # The heal may be later than `item`, which then shows no recurrence.
+        has_late_heal = partial(self._environment.reporter.has_late_heal, item.address)
+        is_stale &= np.logical_not(list(map(has_late_heal, item.contents)))
         if not (is_wrong := is_stale & item.is_due).any():
             return all(_get_last_position(write) is not None for write in writes.values())
-        contents = np.array(item.contents)
-        stamps = np.unique(contents[~is_stale & (contents > PREFILL_STAMP)])
+        stamps = sorted(
+            stamp for stamp in {*item.contents, *successors} - stale_stamps if stamp > PREFILL_STAMP
+        )
         columns = [item.address], [item.generation_position], [0], [0, len(stamps)], stamps
         history = BlockHistory(
             BlockStates(*map(np.array, columns)), np.array([True]), np.array([False])
         )
-        found = Observation(list(contents[:, None]), [{} for _ in contents], history, positions)
+        kept = map(item.invalid_bytes.get, item.contents)
+        invalid_bytes = [{item.address: data} if data else {} for data in kept]
+        found = Observation(list(contents[:, None]), invalid_bytes, history, positions)
         mismatch = item.servers, found, is_wrong[:, None]
         await self._environment.reporter.report_replicas(*mismatch)
         if set(legal_stamps) <= set(item.contents):  # otherwise a later write may have repaired it
             self._late_heals.watch_mismatch(*mismatch, item.generation_seconds)
         return True
 
+    def _list_versions(self, item: UnequalCopies, content: int) -> list[int]:
+        """Return the stamps of which a copy with `content` holds a whole sector."""
+        if content > ZEROS:
+            return [content]
+        sectors = describe_sectors(item.invalid_bytes.get(content, b""), self._layout, item.address)
+        return [
+            make_stamp(run.writer or 0, run.sequence or 0)
+            for run in sectors
+            if run.state == "valid"
+        ]
 
-def _is_overwritten(content: int, item: UnequalCopies, writes: dict[int, Operation]) -> bool:
-    """Return whether a write on another copy had replaced `content` before the generation."""
 
-    def has_ended(write: Operation) -> bool:
-        position = _get_last_position(write)
-        return position is not None and position < item.generation_position
-
-    successors = [
-        stamp
-        for stamp in item.contents
-        if stamp in writes and writes[stamp].outcome == "acknowledged" and has_ended(writes[stamp])
-    ]
-    if content in (ZEROS, MISSING):  # each later write can cause these anew
-        return bool(successors) and all(map(has_ended, writes.values()))
+def _is_overwritten(content: int, successors: list[int], writes: dict[int, Operation]) -> bool:
+    """Return whether one of the acknowledged writes `successors` has replaced `content`."""
     if content == PREFILL_STAMP:
         return bool(successors)
     return content in writes and any(

@@ -6,6 +6,7 @@ import numpy as np
 
 from stamphunt.audit.scope import ADDRESS_LIMIT, Scope
 from stamphunt.audit.worker.judges import Judges
+from stamphunt.judge.protocol import EXPLAIN_BLOCK
 
 _BLOCKS_PER_STEP = 1024
 
@@ -48,3 +49,10 @@ async def find_acknowledged_blocks(
             )
         extent_group = extent_group.select_extents(~np.isin(extent_group.numbers, extents))
     return found
+
+
+async def find_first_acknowledgement(judges: Judges, shard: int, address: int) -> int | None:
+    """Return the earliest position at which one of the block's latest writes was acknowledged."""
+    explanation = await judges.call(shard, EXPLAIN_BLOCK, (address, 0))
+    ends = (item.end for item in explanation.operations if item.outcome == "acknowledged")
+    return min((end for end in ends if end is not None), default=None)

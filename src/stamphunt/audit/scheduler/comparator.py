@@ -8,6 +8,7 @@ data, its missing copy counts only if it is missing again one heal window later.
 within a heal window of this process's first query, which cannot tell a new copy from an old one.
 """
 
+import asyncio
 import contextlib
 import math
 import secrets
@@ -32,18 +33,20 @@ from stamphunt.audit.worker.observation import (
     select_wrong_replies,
 )
 from stamphunt.audit.worker.protocol import ComparisonRequest, ComparisonResult
-from stamphunt.audit.worker.sources import SourceGroup, SourcePlan
+from stamphunt.audit.worker.sources import BlockContents, SourceGroup, SourcePlan
 from stamphunt.model.accounting import UncheckedReason
 from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.content import MISSING, UNREADABLE, ZEROS
 from stamphunt.model.health import Indexes
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.runtime.exemptions import count_exemption
+from stamphunt.targets.placement_client import PlacementUnavailableError
 from stamphunt.transport.method import RpcError
 
 _RELEASE_TIMEOUT_SECONDS = 3.0
 _MAX_CONFIRMATION_COUNT = 32
 _MAX_CONFIRMATION_SECONDS = 3.0
+_PLACEMENT_RETRY_SECONDS = 0.5
 
 
 class _ReadContents(NamedTuple):
@@ -80,7 +83,14 @@ class ComparisonOutcome:
 class Comparator:
     """Coroutines raise SourceError and RpcError, of which PlacementUnavailableError is one."""
 
-    def __init__(self, environment: AuditEnvironment, late_heals: LateHealWatch) -> None:
+    def __init__(
+        self,
+        environment: AuditEnvironment,
+        late_heals: LateHealWatch,
+        placement_timeout: float = 0.0,
+    ) -> None:
+        """A wrong copy waits for at most `placement_timeout` for a successful placement query."""
+        self._placement_timeout = placement_timeout
         self._environment = environment
         self._faults = environment.faults
         self._reporter = environment.reporter
@@ -128,20 +138,39 @@ class Comparator:
 
     async def read_due_copies(
         self, extent_map: ExtentMap, addresses: Int64Array, generation: Generation
-    ) -> tuple[Int64Array, BoolArray]:
+    ) -> tuple[BlockContents, BoolArray]:
         """Read the replicas twice, without the judges. Both results have one row per copy.
 
         Return the contents, and mark those that must include every write before `generation`.
         """
         start_seconds = self._faults.get_time()
         group = SourceGroup(self._environment.context, self._environment.plan_sources(extent_map))
-        found = _ReadContents(addresses, (await group.read_blocks(addresses)).contents)
+        first_read = await group.read_blocks(addresses)
+        found = _ReadContents(addresses, first_read.contents)
         is_stable = found.contents == (await group.read_blocks(addresses)).contents
         is_stable &= ~self._select_unversioned_missing(extent_map, found, start_seconds)
         is_due, _ = await self._select_due_copies(
             extent_map, found, is_stable, generation.seconds, start_seconds
         )
-        return found.contents, is_due
+        return first_read, is_due
+
+    async def confirm_earlier_read(
+        self,
+        extent_map: ExtentMap,
+        addresses: Int64Array,
+        contents: Int64Array,
+        generation: Generation,
+        start_seconds: float,
+    ) -> BoolArray:
+        """Like `read_due_copies`, for `contents` that another process read at `start_seconds`."""
+        is_valid, is_due = await self.confirm_copies(extent_map, generation.seconds, start_seconds)
+        is_due &= is_valid
+        indexes = extent_map.extent_group.get_extent_indexes(addresses)
+        # It is too late for the reads of `_select_possibly_moved`.
+        has_version = extent_map.mark_extents(lambda _, location: bool(location.version))
+        is_due = is_due[:, indexes] & (has_version[indexes] | (contents > ZEROS))
+        found = _ReadContents(addresses, contents)
+        return is_due & ~self._select_unversioned_missing(extent_map, found, start_seconds)
 
     def get_recheck_time(self, undecided: UndecidedBlocks) -> float:
         """Return from when `recheck_blocks` may be called: infinity during a fault."""
@@ -395,14 +424,32 @@ class Comparator:
     ) -> tuple[ExtentMap, BoolArray]:
         """Return the current locations, and mark the extents that were due at `start_seconds`."""
         environment = self._environment
-        current = await environment.locator.query_locations(extent_map.extent_group)
+        current = await self._wait_for_locations(extent_map)
         await environment.refresh_faults(extent_map)
         return current, environment.compute_due_times(
             extent_map, generation_seconds
         ) <= start_seconds
 
+    async def _wait_for_locations(self, extent_map: ExtentMap) -> ExtentMap:
+        """Only a version shows that an extent has not moved during an outage of the queries."""
+        locator, extent_group = self._environment.locator, extent_map.extent_group
+        has_versions = all(location.version for location in extent_map.locations)
+        deadline = self._faults.get_time() + self._placement_timeout * has_versions
+        while True:
+            try:
+                return await locator.query_locations(extent_group)
+            except PlacementUnavailableError:
+                if self._faults.get_time() >= deadline or locator.geometry != extent_group.geometry:
+                    raise
+            await asyncio.sleep(_PLACEMENT_RETRY_SECONDS)
+
     def _select_arrived(self, extent_map: ExtentMap, start_seconds: float) -> BoolArray:
-        get_deadline = self._environment.locator.history.get_arrival_deadline
+        history = self._environment.locator.history
+
+        def get_deadline(extent: int, server: int) -> float:
+            expired = history.expired_arrival_deadlines.get((extent, server), -math.inf)
+            return max(history.get_arrival_deadline(extent, server), expired)
+
         deadlines = [
             [get_deadline(extent, server) for server in location.servers]
             for extent, location in zip(

@@ -2,8 +2,9 @@
 
 import logging
 import math
+from collections import deque
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cache
 
 import numpy as np
@@ -30,6 +31,8 @@ logger = logging.getLogger(__name__)
 FloatArray = NDArray[np.float64]
 
 _MAX_QUEUE_DEPTH = 4  # for a list of blocks
+_MAX_RECENT_GENERATIONS = 1024
+_RECENT_GENERATION_INTERVAL_SECONDS = 0.1
 
 
 class Generation(Struct, frozen=True):
@@ -48,9 +51,16 @@ class AuditEnvironment:
     client_reads: ClientReadTimes
     is_checker_unavailable: Callable[[], bool]
     route_count: int  # the clients 0 to `route_count - 1` cover every host and mount
+    recent_generations: deque[Generation] = field(  # a sample, the oldest first
+        default_factory=lambda: deque(maxlen=_MAX_RECENT_GENERATIONS)
+    )
 
     async def take_generation(self) -> Generation:
-        return Generation(await self.judges.take_generation(), self.faults.get_time())
+        generation = Generation(await self.judges.take_generation(), self.faults.get_time())
+        last_seconds = self.recent_generations[-1].seconds if self.recent_generations else -math.inf
+        if generation.seconds >= last_seconds + _RECENT_GENERATION_INTERVAL_SECONDS:
+            self.recent_generations.append(generation)
+        return generation
 
     def compute_window_end(self, servers: Servers | None, start_seconds: float) -> float:
         """Return when a heal window from `start_seconds` ends, with the stalls known so far."""
@@ -126,9 +136,9 @@ class AuditEnvironment:
 
 async def visit_readable_extents(
     extent_map: ExtentMap, compare_extents: Callable[[ExtentMap], Awaitable[None]]
-) -> bool:
-    """Compare all but the extents of servers that fail, and return whether there were none."""
-    parts, is_complete = list(extent_map.split_by_copy_count()), True
+) -> set[int]:
+    """Compare all but the extents of servers that fail, and return those servers."""
+    parts, failed_servers = list(extent_map.split_by_copy_count()), set()
     while parts:
         try:
             await compare_extents(part := parts.pop())
@@ -136,5 +146,5 @@ async def visit_readable_extents(
             logger.info("%s", error)
             mask = [error.source_index not in item.servers for item in part.locations]
             parts += part.select_extents(np.array(mask)).split_by_copy_count()
-            is_complete = False
-    return is_complete
+            failed_servers.add(error.source_index)
+    return failed_servers

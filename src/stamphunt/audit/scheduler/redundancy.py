@@ -11,7 +11,11 @@ from msgspec import structs
 
 from stamphunt.audit.placement_history import PlacementChange
 from stamphunt.audit.recheck.subjects import Backlog
-from stamphunt.audit.scheduler.acknowledged import AcknowledgedBlock, find_acknowledged_blocks
+from stamphunt.audit.scheduler.acknowledged import (
+    AcknowledgedBlock,
+    find_acknowledged_blocks,
+    find_first_acknowledgement,
+)
 from stamphunt.audit.scheduler.environment import AuditEnvironment, Generation
 from stamphunt.audit.scope import ExtentGroup, Geometry, Ranges, Scope
 from stamphunt.audit.timeouts import get_late_heal_wait
@@ -30,6 +34,8 @@ _EXTENTS_PER_SEARCH = 4096
 _SEARCH_INTERVAL_SECONDS = 0.25
 _IDLE_SECONDS_PER_SEARCH_SECOND = 4
 _MAX_SEARCH_PAUSE_SECONDS = 2.0
+_SLOW_SEARCH_SECONDS = 0.5
+_MAX_BACKDATING_SECONDS = 2.0  # per search
 
 
 @dataclass
@@ -194,7 +200,27 @@ class RedundancyWatch:
             self._history.record_data(extent, change, min(seconds, limit))
             if not change.is_reported:
                 self._examined_seconds.pop(change, None)
+        deadline = self._faults.get_time() + _MAX_BACKDATING_SECONDS
+        for extent, change in changes.items():
+            is_dated_late = change.written_seconds > generation.seconds + _SLOW_SEARCH_SECONDS
+            if extent in blocks and is_dated_late and self._faults.get_time() < deadline:
+                seconds = await self._find_write_time(blocks[extent].address, generation)
+                self._history.record_data(extent, change, seconds)
         return blocks
+
+    async def _find_write_time(self, address: int, start_generation: Generation) -> float:
+        """Return by when the block had acknowledged data, but no time before `start_generation`.
+
+        A write during a slow search hides earlier ones in the block's state, but not in the log.
+        """
+        environment, shard = self._environment, self._spec.layout.get_shard(address)
+        position = await find_first_acknowledgement(environment.judges, shard, address)
+        times = (
+            max(generation.seconds, start_generation.seconds)
+            for generation in (start_generation, *environment.recent_generations)
+            if position is not None and position < generation.positions[shard]
+        )
+        return min(times, default=math.inf)
 
     async def _examine_extents(self, extents: list[int]) -> None:
         environment = self._environment

@@ -95,15 +95,10 @@ class Comparison:
                 and (is_confirmable := first.select_quiescent_suspects()).any()
             ):
                 suspects = first.select_blocks(is_confirmable)
-                is_damaged = select_repeated_damage(suspects.contents, suspects.contents).any()
-                if repeated and not is_damaged:
+                if repeated:
                     contents = repeated.contents[:, scanned.searchsorted(suspects.addresses)]
-                    result.second = await self._create_observation(
-                        suspects.addresses, replace(repeated, contents=contents), end_positions
-                    )
-                else:
-                    read_count = MAX_CONFIRMING_READS if is_damaged else 1
-                    result.second = await self._confirm_suspects(suspects, read_count)
+                    repeated = replace(repeated, contents=contents)
+                result.second = await self._confirm_suspects(suspects, repeated)
         result.first = first.select_blocks(is_returned) if is_returned.any() else None
         return result
 
@@ -182,9 +177,19 @@ class Comparison:
         sources, shards = await query_trees(protocol.GET_ADDRESSES, leaves)
         return merge_addresses([left_out, *sources, *shards])
 
-    async def _confirm_suspects(self, first: Observation, max_read_count: int) -> Observation:
-        """Torn or corrupt bytes may show only in some reads, so try to see them again."""
-        for _ in range(max_read_count):
+    async def _confirm_suspects(
+        self, first: Observation, repeated: BlockContents | None
+    ) -> Observation:
+        """Torn or corrupt bytes may show only in some reads, so try to see them again.
+
+        `repeated` was read before the wait for the judges, during which a late heal may have ended.
+        """
+        is_damaged = select_repeated_damage(first.contents, first.contents).any()
+        if repeated and (
+            not is_damaged or select_repeated_damage(first.contents, repeated.contents).any()
+        ):
+            return await self._create_observation(first.addresses, repeated, first.end_positions)
+        for _ in range(MAX_CONFIRMING_READS if is_damaged else 1):
             second = await self._read_again(first.addresses)
             if select_repeated_damage(first.contents, second.contents).any():
                 break

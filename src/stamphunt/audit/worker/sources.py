@@ -90,6 +90,11 @@ class BlockContents:
     read_counts: Int64Array  # the blocks that all sources together read, by extent
     file_defects: dict[int, int]  # as in `protocol.Contents`
 
+    def get_invalid_bytes(self, column: int, address: int) -> dict[int, bytes]:
+        """Return, by content ID, the kept bytes of the block `address`, which is in `column`."""
+        pairs = zip(self.contents[:, column].tolist(), self.invalid_bytes, strict=True)
+        return {content: kept[address] for content, kept in pairs if address in kept}
+
 
 def create_handle(slot: int | None = None) -> Handle:
     """Without `slot`, the handle replaces no other."""
