@@ -1,0 +1,62 @@
+"""An operator changes how a correct store lays out new files. Existing files keep their layout."""
+
+import os
+
+import pytest
+import tomli_w
+
+from stamphunt.model.findings import FindingKind
+from tests.support.real_stores import STORE_DIRECTORY, call_store, enter_store, read_example
+from tests.support.runs import run_command
+
+pytestmark = pytest.mark.slow
+
+WRONG_LAYOUT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a scripted file is located by another's layout"
+)
+
+
+def write_scenario(directory, store_name, operation):
+    settings = read_example(store_name) | {"duration": "3s", "contract": {"heal_window": "2s"}}
+    settings["workload"] |= {
+        "client_count": 2,
+        "file_count": 1,
+        "file_size": "1MiB",
+        "block_writes_per_second": 30,
+        "files": {"operations": [operation], "steps_per_second": 60},
+    }
+    settings["waivers"] = [
+        {"kind": kind.value, "source": "read", "reason": "ceph-fuse has races in buffered reads"}
+        for kind in FindingKind
+    ]
+    (path := directory / "scenario.toml").write_text(tomli_w.dumps(settings))
+    return path
+
+
+def assert_command_passes(*arguments):
+    result = run_command(*arguments)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+@WRONG_LAYOUT
+def test_continuation_passes_with_a_new_cephfs_layout(request, tmp_path):
+    if not enter_store(request, "cephfs", SERVER_COUNT=3):
+        return
+    command = "run", write_scenario(tmp_path, "cephfs", "append"), "--output-directory"
+    assert_command_passes(*command, tmp_path / "first")
+    os.setxattr(STORE_DIRECTORY / "A", "ceph.dir.layout.pool_namespace", b"second")
+    assert_command_passes(*command, tmp_path / "second", "--continue-from", tmp_path / "first")
+
+
+@pytest.mark.parametrize("enables_shards", [False, pytest.param(True, marks=WRONG_LAYOUT)])
+def test_unsharded_files_pass_after_sharding_is_enabled(request, tmp_path, enables_shards):
+    if not enter_store(request, "gluster", SERVER_COUNT=3):
+        return
+    scenario = write_scenario(tmp_path, "gluster", "sparse_write")
+    assert_command_passes("run", scenario, "--output-directory", tmp_path / "run")
+    if enables_shards:
+        call_store("run_gluster", "volume", "set", "v", "features.shard", "on")
+        for mount_name in "AB":
+            graph_path = STORE_DIRECTORY / mount_name / ".meta/graphs/active/volfile"
+            call_store("wait_until", "grep", "-q", "features/shard", graph_path)
+    assert_command_passes("verify", tmp_path / "run")
