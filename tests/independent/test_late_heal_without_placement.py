@@ -5,7 +5,7 @@ from functools import partial
 
 import pytest
 
-from tests.coordinator.test_simulated_known_limits import mark_open_defect, run_damaging_case
+from tests.coordinator.test_simulated_known_limits import run_damaging_case
 from tests.independent.test_temporary_replica_states import SparseLoadCase, limit_damage_duration
 from tests.support.simulation.whole_run.cases import HEAL_WINDOW, StoreDefect
 from tests.support.simulation.whole_run.defects import DefectInjector
@@ -13,7 +13,6 @@ from tests.support.simulation.whole_run.store import SimulatedStore
 
 OUTAGE_DELAY_SECONDS = 0.8
 HEAL_SECONDS = 4 * HEAL_WINDOW
-UNCHECKED_DEADLINE = mark_open_defect("a deadline during failed placement queries is not checked")
 
 
 def configure_late_heal(has_placement_outage):
@@ -36,7 +35,7 @@ def configure_late_heal(has_placement_outage):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("has_outage", [False, pytest.param(True, marks=UNCHECKED_DEADLINE)])
+@pytest.mark.parametrize("has_outage", [False, True])
 def test_late_heal_does_not_pass_while_placement_queries_fail(has_outage):
     defect = StoreDefect("blocks", "roll_back", "one", "write", "load", 2.1)
     case = SparseLoadCase(0, defect=defect, load_seconds=18.0, has_files=False)
