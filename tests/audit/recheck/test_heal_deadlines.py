@@ -173,7 +173,8 @@ async def test_waiver_covers_a_partial_comparison_only_with_a_correct_copy(
 async def test_late_confirmation_keeps_the_heal_window_of_a_new_copy(
     tmp_path, read_share, is_expected_due
 ):
-    async with start_cluster(tmp_path, **EARLY, **CHUNKS) as cluster:
+    heal_window = 100.0
+    async with start_cluster(tmp_path, heal_window=heal_window, **CHUNKS) as cluster:
         driver, locator, addresses = (
             cluster.auditor._recheck,
             cluster.investigator.locator,
@@ -182,11 +183,11 @@ async def test_late_confirmation_keeps_the_heal_window_of_a_new_copy(
         await cluster.write(7)
         await locator.cache.refresh()
         generation = await driver._environment.take_generation()
-        cluster.faults.advance(WINDOW)
+        cluster.faults.advance(heal_window)
         cluster.store.move_copy(7, 2, 4)
         await locator.cache.refresh()
-        read_seconds = cluster.faults.get_time() + read_share * WINDOW
-        cluster.faults.advance(3 * WINDOW)
+        read_seconds = cluster.faults.get_time() + read_share * heal_window
+        cluster.faults.advance(3 * heal_window)
         is_due = await driver.comparator.confirm_earlier_read(
             await locator.locate_blocks(addresses),
             addresses,
