@@ -9,12 +9,16 @@ from msgspec import structs
 
 from stamphunt.audit.extent_map import ExtentMap
 from stamphunt.audit.locator import Locator
+from stamphunt.audit.recheck.unreported_writes import UnequalCopies
+from stamphunt.audit.worker.judges import Judges
 from stamphunt.findings.ledger import FindingLedger
-from stamphunt.model.content import PREFILL_STAMP
+from stamphunt.model.content import PREFILL_STAMP, make_stamp
+from stamphunt.model.findings import Operation, Stamp
 from stamphunt.model.health import ReplicaSetHealth
 from stamphunt.model.layout import make_address
 from stamphunt.model.records import RecordKind
 from stamphunt.model.scenario import Waiver
+from stamphunt.model.timing import OperationTiming
 from tests.audit.recheck.test_recheck_queue import (
     EARLY,
     WINDOW,
@@ -196,6 +200,33 @@ async def test_late_confirmation_keeps_the_heal_window_of_a_new_copy(
             read_seconds,
         )
     assert is_due[:, 0].tolist() == [True, True, is_expected_due]
+
+
+@pytest.mark.parametrize(("outcome", "expected_count"), [("unknown", 0), ("acknowledged", 1)])
+async def test_recorded_copy_may_hold_an_unfenced_write_that_a_read_has_returned(
+    tmp_path, monkeypatch, outcome, expected_count
+):
+    def create_operation(sequence, **fields):
+        begin = 10 * sequence
+        timing = OperationTiming(clock_id="", issued_at=begin, causal_begin=begin, begin_epoch=0)
+        return Operation(
+            writer=2, sequence=sequence, begin=begin, end=begin + 1, timing=timing, **fields
+        )
+
+    async def get_operations(*_):
+        return [
+            create_operation(1, type="write", outcome=outcome),
+            create_operation(2, type="read", outcome="returned", returned=Stamp(2, 1)),
+            create_operation(3, type="write", outcome="acknowledged"),
+        ]
+
+    async with start_cluster(tmp_path, **EARLY) as cluster:
+        positions = await cluster.history.wait_for_judges()
+        monkeypatch.setattr(Judges, "call", get_operations)
+        contents = tuple(make_stamp(2, sequence) for sequence in (3, 1, 3))
+        record = UnequalCopies(7, (0, 1, 2), contents, (True,) * 3, 100, 0.0, 200)
+        await cluster.auditor._recheck.unreported._judge_block(record, list(contents), positions)
+    assert cluster.ledger.count == expected_count
 
 
 async def test_record_from_before_a_late_heal_is_no_recurrence(tmp_path):

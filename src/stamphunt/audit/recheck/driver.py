@@ -211,7 +211,7 @@ class RecheckDriver:
                 logger.warning("the recheck of shard %d failed: %s", shard, error)
                 self._suspects.add_blocks(request.suspects)
             else:
-                del self._request_seconds[shard]
+                self._request_seconds.pop(shard, None)
                 previous = self._replies.get(shard)
                 is_new_queue = previous is None or previous.start_seconds != reply.start_seconds
                 self._apply_reply(shard, reply, is_new_queue)
