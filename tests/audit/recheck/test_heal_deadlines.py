@@ -208,7 +208,9 @@ async def test_recorded_copy_may_hold_an_unfenced_write_that_a_read_has_returned
 ):
     def create_operation(sequence, **fields):
         begin = 10 * sequence
-        timing = OperationTiming(clock_id="", issued_at=begin, causal_begin=begin, begin_epoch=0)
+        timing = OperationTiming(
+            clock_id="", issued_at=begin, causal_begin=begin, begin_epoch=0, issued_unix_seconds=0.0
+        )
         return Operation(
             writer=2, sequence=sequence, begin=begin, end=begin + 1, timing=timing, **fields
         )
