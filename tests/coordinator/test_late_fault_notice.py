@@ -10,17 +10,14 @@ from stamphunt.coordinator.undisturbed_outcomes import (
 from stamphunt.model.fault_event import FaultEvent
 from tests.support.workload import FENCING_CONTRACT, create_scenario, create_spec
 
-LATE_NOTICE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the relays excuse a planned fault's failures"
-)
 
-
-@pytest.mark.parametrize("is_planned", [False, pytest.param(True, marks=LATE_NOTICE)])
-def test_failures_before_a_relay_learns_of_their_fault_are_excused(is_planned):
+def count_unexcused_failures(is_planned=True, begin_seconds=8.0, servers=(0, 3, 4)):
+    """27 block writes to `servers` fail from `begin_seconds`. Server 0 is cut off at 8 s."""
     spec = create_spec([], create_scenario(), FENCING_CONTRACT, 6)
     outcomes = UndisturbedOutcomes(spec, has_shared_metadata=False)
     counts = OutcomeCounts(writes_failed=27)
-    outcomes.add_interval(8.0, 8.5, counts, [FailedBlocks(0, (0, 3, 4), counts)])
+    failures = [FailedBlocks(0, servers, counts)]
+    outcomes.add_interval(begin_seconds, begin_seconds + 0.5, counts, failures)
     outcomes.add_event(
         FaultEvent(
             id="0-0-0",
@@ -33,4 +30,14 @@ def test_failures_before_a_relay_learns_of_their_fault_are_excused(is_planned):
             planned=is_planned,
         )
     )
-    assert outcomes.total.writes_failed == 0
+    return outcomes.total.writes_failed
+
+
+@pytest.mark.parametrize("is_planned", [False, True])
+def test_failures_before_a_relay_learns_of_their_fault_are_excused(is_planned):
+    assert count_unexcused_failures(is_planned) == 0
+
+
+def test_planned_fault_excuses_no_earlier_failure_and_none_of_other_servers():
+    assert count_unexcused_failures(begin_seconds=7.5) == 27
+    assert count_unexcused_failures(servers=(2, 3, 4)) == 27

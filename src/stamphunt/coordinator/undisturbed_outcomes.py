@@ -1,4 +1,4 @@
-"""Adds up outcomes, apart from the failures around an event that the relays could not foresee.
+"""Adds up outcomes, apart from the failures that relays counted before they learned of an event.
 
 A crash or a stall enters the timeline some time after it began, and the calls that it delayed time
 out up to `operation_timeout` later. It excuses only the calls of its own servers and client hosts.
@@ -77,15 +77,15 @@ class UndisturbedOutcomes:
 
     def add_event(self, event: FaultEvent) -> None:
         """Call after `add_interval` with each event that has changed during that interval."""
-        if event.planned:
-            return
         # The relays exclude the rest of a fault themselves.
         end_seconds = event.end_seconds if event.action == STALL_ACTION else None
+        if event.planned:
+            end_seconds = event.begin_seconds + REPORT_DELAY_SECONDS
         servers = self._select_nodes(event, "server")
         affects_all = event.role == "metadata" or (servers and self._has_shared_metadata)
         affects_all = affects_all or 0 < len(servers) == len(self._spec.server_names)
         self._disturbances[event.id] = disturbance = _Disturbance(
-            event.begin_seconds - MAX_UNNOTICED_OUTAGE_SECONDS,
+            event.begin_seconds - (0.0 if event.planned else MAX_UNNOTICED_OUTAGE_SECONDS),
             (end_seconds or event.begin_seconds) + self._spec.scenario.workload.operation_timeout,
             None if affects_all else servers,
             self._select_nodes(event, "client"),

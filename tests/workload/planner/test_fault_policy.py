@@ -61,6 +61,15 @@ def test_move_between_other_servers_is_excused_only_by_a_command(action, expecte
     assert policy.compute_fault_state().excused_servers == expected
 
 
+@pytest.mark.parametrize(("seconds", "expected"), [(100.5, [4]), (102.0, [])])
+def test_errors_are_excused_until_those_of_the_heal_window_are_counted(seconds, expected):
+    policy, timeline, _ = create_policy()
+    timeline.get_time = lambda: timeline.skipped_seconds
+    timeline.end_fault(timeline.begin_fault(4, heal_window=100.0))
+    timeline.skipped_seconds = seconds
+    assert policy.compute_fault_state().excused_servers == expected
+
+
 def test_any_server_may_be_the_one_that_an_extent_lacks():
     sets = [[0, 1, 2], [3, 5], [2, 3, 4, 5]]
     table = ServerTable(structs.replace(PLACEMENT, replica_sets=sets, table=np.arange(3)), 3)

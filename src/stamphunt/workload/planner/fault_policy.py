@@ -115,7 +115,7 @@ class FaultPolicy:
     def _compute_expiry(self, event: FaultEvent) -> float:
         """Return until when the fault can explain an error that a relay counts."""
         servers = [event.index] if event.role == "server" else None
-        window = max(_get_heal_window(event), self._operation_timeout + REPORT_DELAY_SECONDS)
+        window = max(_get_heal_window(event), self._operation_timeout) + REPORT_DELAY_SECONDS
         return self._faults.health.compute_deadline(servers, _get_end(event), window)
 
 
