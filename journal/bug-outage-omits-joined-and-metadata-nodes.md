@@ -17,6 +17,3 @@ metadata node for good is `pending`, even if others keep a quorum: stamphunt doe
 **Limit.** `stamphunt fault begin` takes no joined server's name, and says so. `metadata` covers every server.
 
 **Tests.** tests/independent/test_joined_server_outage.py.
-
-**Still open.** Another tester showed that short outages of a metadata node's machine extend no heal window, because only the machines of
-servers are measured. No fix has been tried: `test_short_outages_of_a_metadata_machine_extend_the_heal_window`.

@@ -10,7 +10,8 @@ from stamphunt.model.health import ReplicaSetHealth
 from stamphunt.workload.messages import FailedBlocks
 from tests.support.nodes import create_spec
 
-SPEC = structs.replace(create_spec([]), machine_indexes={"server": [0, 1, 2, 3], "client": [4, 5]})
+MACHINE_INDEXES = {"server": [0, 1, 2, 3], "client": [4, 5], "metadata": [6]}
+SPEC = structs.replace(create_spec([]), machine_indexes=MACHINE_INDEXES)
 FAILURE = FailedBlocks(0, (0, 1, 2), OutcomeCounts(writes_failed=1))
 
 
@@ -21,6 +22,8 @@ FAILURE = FailedBlocks(0, (0, 1, 2), OutcomeCounts(writes_failed=1))
         ("stall", "machine", 3, False, False),
         ("stall", "machine", 3, True, True),
         ("stall", "machine", 4, False, True),
+        ("stall", "machine", 5, False, False),
+        ("stall", "machine", 6, False, True),
         ("crash", "server", 1, False, True),
         ("crash", "server", 3, False, False),
         ("unreachable", "client", 0, True, True),

@@ -27,7 +27,6 @@ def test_further_damage_of_a_scripted_file_is_not_waived(source):
     assert list_actions([earlier], later) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only server machines are sampled")
 def test_short_outages_of_a_metadata_machine_extend_the_heal_window(tmp_path):
     async def measure_heal_window():
         machines = Machines(tmp_path)

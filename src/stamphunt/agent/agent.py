@@ -64,7 +64,7 @@ async def serve_machine(
         await executor.start()
         start_listening(context)
         has_servers = any(item.is_service and item.role == "server" for item in processes.values())
-        if context.index in context.spec.machine_indexes["server"]:
+        if context.index in context.spec.list_store_machines():
             stall_monitor.watch_scheduler()
         if has_servers:
             stall_monitor.watch_disk(context.machine_directory, syncs_metadata=not is_cluster)

@@ -16,9 +16,7 @@ class ContactGaps:
         spec = context.spec
         self._checked_seconds: dict[int, float] = {}  # by machine: a new gap began after this time
         if len(spec.machine_names) > 1 and spec.layout.script_shard_count and not context.is_verify:
-            machines = [*spec.machine_indexes["server"], *spec.machine_indexes["client"]]
-            # A metadata node that no machine lists has the index 0.
-            machines += filter(None, spec.machine_indexes.get("metadata", ()))
+            machines = [*spec.list_store_machines(), *spec.machine_indexes["client"]]
             self._checked_seconds = dict.fromkeys(machines, timeline.get_time())
         self._last_gap_seconds = -math.inf
         self._revision = timeline.health.revision

@@ -23,7 +23,7 @@ from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.fault_event import CHECKER_PROCESS_DETAIL
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.roles import Role
-from stamphunt.model.run import COORDINATOR, METADATA_PROCESS
+from stamphunt.model.run import COORDINATOR, METADATA_PROCESS, select_metadata_machines
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.tasks import gather_results
 from stamphunt.targets.server_registry import ServerRegistry
@@ -118,8 +118,7 @@ class MachineMonitor:
         if servers is not None and all(server < len(machines) for server in servers):
             machines = [machines[server] for server in servers]
         fetches = []
-        metadata_machines = self._context.spec.machine_indexes.get("metadata", ())
-        for index in {*machines, *filter(None, metadata_machines)}:
+        for index in {*machines, *select_metadata_machines(self._context.spec.machine_indexes)}:
             if index not in self.errors or not self._nodes[index] <= self._open_events.keys():
                 self._is_fetch_due[index].set()
                 fetches.append(self._next_fetches[index])
@@ -245,7 +244,7 @@ class MachineMonitor:
         """Return the seconds without contact, if a heartbeat and the next reply were both late."""
         now, spec = self._get_observed_time(), self._context.spec
         is_late = now - max(request_time, contact_time + _MAX_SILENCE_SECONDS) > _MAX_REPLY_SECONDS
-        has_margin = len(spec.machine_names) > 1 and index in spec.machine_indexes["server"]
+        has_margin = len(spec.machine_names) > 1 and index in spec.list_store_machines()
         is_counted = is_late and has_margin and index in self._answering_machines
         return now - contact_time if is_counted and not self.is_starting else 0.0
 

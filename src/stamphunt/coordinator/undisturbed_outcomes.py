@@ -16,7 +16,7 @@ from stamphunt.model.evidence import OutcomeCounts
 from stamphunt.model.fault_event import STALL_ACTION, FaultEvent
 from stamphunt.model.health import ReplicaSetHealth
 from stamphunt.model.roles import Role
-from stamphunt.model.run import RunSpec
+from stamphunt.model.run import RunSpec, select_metadata_machines
 from stamphunt.workload.messages import FailedBlocks
 from stamphunt.workload.planner.fault_policy import REPORT_DELAY_SECONDS
 
@@ -84,6 +84,8 @@ class UndisturbedOutcomes:
         servers = self._select_nodes(event, "server")
         affects_all = event.role == "metadata" or (servers and self._has_shared_metadata)
         affects_all = affects_all or 0 < len(servers) == len(self._spec.server_names)
+        metadata_machines = select_metadata_machines(self._spec.machine_indexes)
+        affects_all = affects_all or (event.role == "machine" and event.index in metadata_machines)
         self._disturbances[event.id] = disturbance = _Disturbance(
             event.begin_seconds - (0.0 if event.planned else MAX_UNNOTICED_OUTAGE_SECONDS),
             (end_seconds or event.begin_seconds) + self._spec.scenario.workload.operation_timeout,

@@ -15,7 +15,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from stamphunt.model.fault_event import STALL_ACTION, EventRole, FaultEvent
 from stamphunt.model.fault_settings import DESTRUCTIVE_ACTIONS
 from stamphunt.model.roles import Role
-from stamphunt.model.run import RunSpec
+from stamphunt.model.run import RunSpec, select_metadata_machines
 from stamphunt.model.stalls import StallCounter, extend_deadline
 
 Indexes = Collection[int] | None
@@ -71,6 +71,7 @@ class ReplicaSetHealth:
         self._replica_count = replica_count
         self._late_write_window = late_write_window
         self._machine_indexes = machine_indexes
+        self._metadata_machines = select_metadata_machines(machine_indexes)
         self._events: dict[str, FaultEvent] = {}
         self._open_events: dict[str, FaultEvent] = {}
         self._ends: list[tuple[float, str]] = []  # of faults, ascending, with the event ID
@@ -222,8 +223,8 @@ class ReplicaSetHealth:
         """Return `start_seconds + duration`, extended by the stalls that begin before the result.
 
         Every window that the store is given must be computed here. A stall counts if it is on the
-        machine of one of `servers` or of the client `hosts`. Unknown servers count as the
-        `replica_count` machines that were stalled longest, since no extent is on more.
+        machine of a metadata node, of one of `servers` or of the client `hosts`. Unknown servers
+        count as the `replica_count` machines that were stalled longest, since no extent is on more.
         """
         if not self.stalls or math.isinf(start_seconds + duration):
             return start_seconds + duration
@@ -237,6 +238,7 @@ class ReplicaSetHealth:
             return {machine for machine in known if machine in self.stalls}
 
         selected = select_machines("server", servers, max(self._replica_count, 1))
+        selected |= self._metadata_machines & self.stalls.keys()
         if hosts != ():
             selected |= select_machines("client", hosts, 1)
         return extend_deadline((self.stalls[item] for item in selected), start_seconds, duration)

@@ -13,6 +13,8 @@ A node is a role and an index, such as server 2. It has one data directory and s
 Client K runs on client host `K % host_count`. Each machine runs one `agent-N`.
 """
 
+from collections.abc import Mapping, Sequence
+
 from msgspec import Struct, field, structs
 
 from stamphunt.model.content import FIRST_CLIENT_WRITER
@@ -26,6 +28,11 @@ FORMAT_VERSION = 1
 HISTORY_FORMAT_VERSION = 2  # of a saved shard; version 2 orders operations by measured times
 COORDINATOR = ProcessKind.COORDINATOR.get_name(0)
 METADATA_PROCESS = ProcessKind.METADATA.get_name(0)  # serves the SQLite store of a local run
+
+
+def select_metadata_machines(machine_indexes: Mapping[Role, Sequence[int]]) -> set[int]:
+    """Omit machine 0, which also stands for a metadata node that no machine lists."""
+    return set(machine_indexes.get("metadata", ())) - {0}
 
 
 class Endpoint(Struct, frozen=True, array_like=True):
@@ -73,6 +80,10 @@ class RunSpec(Struct, frozen=True, kw_only=True):
             "coordinator": 1,
             "metadata": len(self.metadata_names),
         }[role]
+
+    def list_store_machines(self) -> set[int]:
+        """Return the machines with a server or a metadata node of the store."""
+        return {*self.machine_indexes["server"], *select_metadata_machines(self.machine_indexes)}
 
     def get_agent_name(self, role: Role, index: int) -> str:
         return ProcessKind.AGENT.get_name(self.machine_indexes[role][index])
