@@ -6,6 +6,8 @@ import shutil
 import signal
 import subprocess
 
+import pytest
+
 from tests.support.etcd import requires_etcd
 from tests.support.machines import Machines
 from tests.support.runs import Run, wait_until
@@ -56,20 +58,17 @@ def test_run_resumes_at_a_changed_coordinator_address(tmp_path):
             run.start("--resume").wait_for_verdict("pass")
 
 
-def test_etcd_backup_from_the_current_phase_is_refused(tmp_path):
+@pytest.mark.parametrize("has_coordinator_changes", [True, False])
+def test_etcd_backup_from_the_current_phase_is_refused(tmp_path, has_coordinator_changes):
     with Machines(tmp_path) as machines, start_run(machines, tmp_path, {"duration": "1h"}) as run:
         run.wait_for_load_seconds(2)
-        machines.etcd.kill()
-        for index in range(3):
-            shutil.copytree(tmp_path / f"etcd-{index}", tmp_path / f"backup-{index}")
-        machines.etcd.start()
+        machines.etcd.save_backup()
         run.wait_for_load_seconds(run.read_status()["timings"]["load_seconds"] + 15)
         kill_run(run)
-        machines.etcd.kill()
-        for index in range(3):
-            shutil.rmtree(tmp_path / f"etcd-{index}")
-            (tmp_path / f"backup-{index}").rename(tmp_path / f"etcd-{index}")
-        machines.etcd.start()
+        machines.etcd.restore_backup()
+        if not has_coordinator_changes:  # as if only other machines had written since the backup
+            (run.directory / "heartbeat.version").unlink()
+            shutil.rmtree(run.directory / "etcd-versions")
         assert run.start("--resume").process.wait(120) == 2
         assert "it has lost changes" in run.log_path.read_text()
 

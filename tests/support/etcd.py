@@ -48,6 +48,21 @@ class EtcdCluster:
             with (self.directory / f"etcd-{index}.log").open("ab") as log:
                 self.members[index] = subprocess.Popen(command, stdout=log, stderr=log)
 
+    def save_backup(self):
+        self._copy_data("etcd", "backup")
+
+    def restore_backup(self):
+        self._copy_data("backup", "etcd")
+
+    def _copy_data(self, source_name, destination_name):
+        self.kill()
+        for index in range(3):
+            destination = self.directory / f"{destination_name}-{index}"
+            shutil.rmtree(destination, ignore_errors=True)
+            source = self.directory / f"{source_name}-{index}"
+            subprocess.run(["cp", "--archive", "--sparse=always", source, destination], check=True)
+        self.start()
+
     def find_leader(self):
         """Return the index of the member that logged the newest won election."""
         terms = {}

@@ -7,7 +7,7 @@ from functools import cache
 from typing import Any
 
 from stamphunt.agent import protocol
-from stamphunt.agent.metadata_monitor import MetadataMonitor, OutageCounter
+from stamphunt.agent.metadata_monitor import MetadataMonitor, OutageCounter, RollbackMonitor
 from stamphunt.agent.processes import Process
 from stamphunt.agent.reporter import AgentReporter
 from stamphunt.agent.spawner import Spawner
@@ -45,6 +45,7 @@ async def serve_machine(
     executor = FaultExecutor(context, host_config, supervisor, has_services)
     metadata_monitor = MetadataMonitor(context.metadata)
     contact_monitor = MetadataMonitor(context.metadata)
+    rollback_monitor = RollbackMonitor(context)
     reports_contact = is_cluster and bool(context.spec.layout.script_shard_count)
     stall_monitor = StallMonitor(context.spec.contract.heal_window)
     _register_handlers(
@@ -56,12 +57,15 @@ async def serve_machine(
         machine_incarnation,
         executor.get_late_exits,
         (node_outages or contact_monitor).get_contact_token if reports_contact else str,
+        lambda: rollback_monitor.error,
     )
 
     async def run_processes() -> None:
         # Undoing a fault that a crash left may start clients, which need the metadata store.
         await supervisor.start(processes.keys() & {METADATA_PROCESS})
         await executor.start()
+        if context.index:  # on machine 0, the coordinator's first change checks it, with a timeout
+            await rollback_monitor.check_store()
         start_listening(context)
         has_servers = any(item.is_service and item.role == "server" for item in processes.values())
         if context.index in context.spec.list_store_machines():
@@ -73,6 +77,7 @@ async def serve_machine(
             metadata_monitor.run() if is_cluster and has_servers else asyncio.Event().wait()
         )
         probing = [contact_monitor.run()] if reports_contact and not node_outages else []
+        probing += [rollback_monitor.run()] if is_cluster else []
         await asyncio.gather(supervisor.start(processes), monitoring, *probing)
 
     stop_requested = asyncio.Event()
@@ -106,6 +111,7 @@ def _register_handlers(
     machine_incarnation: str,
     get_late_exits: Callable[[], dict[Node, LateExits]] = dict,
     get_contact_token: Callable[[], str] = str,
+    get_metadata_error: Callable[[], str] = str,
 ) -> None:
     incarnation = secrets.token_hex(8)
     adapter = load_adapter(context.spec.scenario.target.adapter)
@@ -127,6 +133,7 @@ def _register_handlers(
             stall_monitor.list_stalls(),
             machine_incarnation,
             get_contact_token(),
+            get_metadata_error(),
         )
 
     AgentReporter(context, create_report)

@@ -13,10 +13,14 @@ import secrets
 import time
 
 from stamphunt.agent.protocol import Crash
+from stamphunt.metadata.machine_changes import MachineChanges
 from stamphunt.metadata.store import MetadataStore, MetadataUnavailableError
+from stamphunt.metadata.version_file import MetadataDamagedError
+from stamphunt.runtime.context import NodeContext
 
 _INTERVAL_SECONDS = 0.5
 _MAX_SILENCE_SECONDS = 2.0
+_ROLLBACK_CHECK_INTERVAL_SECONDS = 5.0
 
 
 class OutageCounter:
@@ -57,3 +61,23 @@ class MetadataMonitor(OutageCounter):
                 await self._metadata.get("ping")
                 self.record_answer()
             await asyncio.sleep(_INTERVAL_SECONDS)
+
+
+class RollbackMonitor:
+    """Checks that etcd still has this machine's changes."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._metadata = context.metadata
+        self._changes = MachineChanges(context.machine_directory, context.index, context.name)
+        self.error = ""
+
+    async def check_store(self) -> None:
+        try:
+            await self._changes.check_store(self._metadata)
+        except MetadataDamagedError as error:
+            self.error = str(error)
+
+    async def run(self) -> None:
+        while not self.error:
+            await asyncio.sleep(_ROLLBACK_CHECK_INTERVAL_SECONDS)
+            await self.check_store()

@@ -36,6 +36,7 @@ class AgentReport(Struct):
     # Changes with each gap in the machine's contact with etcd. Empty during a gap, and unless a
     # cluster runs scripted files.
     contact_token: str = ""
+    metadata_error: str = ""  # set if etcd has lost a change of this machine
 
 
 class CpuUsage(Struct):

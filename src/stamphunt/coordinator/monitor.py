@@ -295,6 +295,9 @@ class MachineMonitor:
                 polls.put_nowait(_MachinePoll(event_ids, state, fetch, False, outage_ids))
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
             else:
+                if report.metadata_error:
+                    machine_name = self._context.spec.machine_names[index]
+                    raise ConfigurationError(f"machine {machine_name}: {report.metadata_error}")
                 outage_seconds = self._measure_outage(index, contact_time, request_time)
                 event_ids = self._check_contact(index, state, report.contact_token)
                 self._handle_heartbeat(index, is_report_current=True)

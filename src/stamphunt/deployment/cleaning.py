@@ -42,6 +42,7 @@ _DATA_DIRECTORIES = (
     output_files.NODES_DIRECTORY,
     output_files.SPOOLS_DIRECTORY,
     output_files.FAULTS_DIRECTORY,
+    output_files.CHANGE_VERSIONS_DIRECTORY,
 )
 
 

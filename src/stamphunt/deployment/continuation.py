@@ -87,6 +87,7 @@ def copy_earlier_run(earlier_directory: Path, directory: Path, spec: RunSpec) ->
     with files.lock_run_directory(earlier_directory):
         files.check_not_retired(earlier_directory)
         names = output_files.NODES_DIRECTORY, *output_files.STATE_FILES
+        names += (output_files.CHANGE_VERSIONS_DIRECTORY,)
         _copy_files([path for name in names for path in earlier_directory.glob(name)], directory)
     (directory / _EARLIER_RUN_LINK).symlink_to(earlier_directory)
     files.write_spec(directory, spec)

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from stamphunt.deployment.cluster_file import Cluster
+from stamphunt.metadata.machine_changes import MachineChanges
 from stamphunt.metadata.remote import RemoteStore
 from stamphunt.metadata.store import MetadataStore
 from stamphunt.model.run import METADATA_PROCESS, RunSpec
@@ -30,7 +31,10 @@ class MachineRun:
     incarnation: str = field(default_factory=_BOOT_ID_PATH.read_text)  # of this machine
 
     def create_context(self, name: str, disk: Disk, source_name: str | None) -> NodeContext:
-        """Connections of a local run start at the address of process `source_name`."""
+        """Connections of a local run start at the address of process `source_name`.
+
+        It is None for a caller that is not one of the run's processes.
+        """
         endpoints = self.spec.endpoints
         source_host = endpoints[source_name].host if source_name and not self.cluster else None
         # The runs of a cluster use the same ports, and machines change over at different moments.
@@ -40,7 +44,8 @@ class MachineRun:
         if self.cluster is None:
             metadata = RemoteStore(network, METADATA_PROCESS)
         else:
-            metadata = open_etcd(self.cluster, f"{self.spec.layout.run_id:016x}/")
+            changes = MachineChanges(self.directory, self.index, name) if source_name else None
+            metadata = open_etcd(self.cluster, f"{self.spec.layout.run_id:016x}/", changes)
         return NodeContext(
             spec=self.spec,
             name=name,
@@ -53,8 +58,10 @@ class MachineRun:
         )
 
 
-def open_etcd(cluster: Cluster, key_prefix: str = "") -> "EtcdStore":
+def open_etcd(
+    cluster: Cluster, key_prefix: str = "", changes: MachineChanges | None = None
+) -> "EtcdStore":
     from stamphunt.metadata.etcd import EtcdStore  # slow, and a local run does not need it
 
     prefix = f"stamphunt/{cluster.name}/{key_prefix}"
-    return EtcdStore(cluster.etcd, prefix, Path(cluster.credentials))
+    return EtcdStore(cluster.etcd, prefix, Path(cluster.credentials), changes)

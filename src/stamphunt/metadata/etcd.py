@@ -16,6 +16,7 @@ import zstandard
 from etcd3gw.client import Etcd3Client
 from etcd3gw.exceptions import Etcd3Exception
 
+from stamphunt.metadata.machine_changes import MachineChanges
 from stamphunt.metadata.store import Entry, MetadataUnavailableError
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.transport.credentials import AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE
@@ -48,7 +49,15 @@ class EtcdStore:
     A request costs over a millisecond of CPU time, so concurrent changes share a transaction.
     """
 
-    def __init__(self, urls: Sequence[str], key_prefix: str, tls_directory: Path | None) -> None:
+    def __init__(
+        self,
+        urls: Sequence[str],
+        key_prefix: str,
+        tls_directory: Path | None,
+        changes: MachineChanges | None = None,
+    ) -> None:
+        """With `changes`, a change raises MetadataDamagedError if etcd has lost an earlier one."""
+        self._changes = changes
         self._clients = [_create_client(url, tls_directory) for url in urls]
         self._member_index = secrets.randbelow(len(urls))
         self._key_prefix = key_prefix
@@ -77,13 +86,7 @@ class EtcdStore:
 
     async def compare_and_swap(self, key: str, expected_version: int, value: bytes) -> int | None:
         value = _encode_value(key, value)
-        # An absent key has mod_revision 0, which is ABSENT.
-        comparison = {
-            "key": self._encode_key(key),
-            "target": "MOD",
-            "result": "EQUAL",
-            "mod_revision": expected_version,
-        }
+        comparison = self._encode_comparison(key, "EQUAL", expected_version)
         change = {"request_put": self._encode_put(key, value)}
         transaction = {"compare": [comparison], "success": [change]}
         return await self._submit_change(key, len(value), {"request_txn": transaction})
@@ -156,8 +159,8 @@ class EtcdStore:
             return
         self._last_batch_time = time.monotonic()
         try:
-            reply = await self._post("/kv/txn", {"success": [item.operation for item in batch]})
-            for change, response in zip(batch, reply["responses"], strict=True):
+            reply = await self._commit_operations([item.operation for item in batch])
+            for change, response in zip(batch, reply["responses"][: len(batch)], strict=True):
                 is_swapped = response.get("response_txn", {}).get("succeeded")
                 if not change.version.done():
                     change.version.set_result(
@@ -167,6 +170,29 @@ class EtcdStore:
             for change in batch:
                 if not change.version.done():
                     change.version.set_exception(error)
+
+    async def _commit_operations(self, operations: list[dict[str, Any]]) -> Any:
+        if (changes := self._changes) is None:
+            return await self._post("/kv/txn", {"success": operations})
+        version = changes.read_version()
+        transaction = {
+            "compare": [self._encode_comparison(changes.key, "GREATER", version - 1)],
+            "success": [*operations, {"request_put": self._encode_put(changes.key, b"")}],
+        }
+        reply = await self._post("/kv/txn", transaction)
+        if not reply.get("succeeded"):
+            raise changes.create_error(version)
+        await changes.record_version(int(reply["header"]["revision"]))
+        return reply
+
+    def _encode_comparison(self, key: str, result: str, version: int) -> dict[str, Any]:
+        """An absent key has mod_revision 0, which is ABSENT."""
+        return {
+            "key": self._encode_key(key),
+            "target": "MOD",
+            "result": result,
+            "mod_revision": version,
+        }
 
     def _encode_key(self, key: str) -> str:
         return base64.b64encode((self._key_prefix + key).encode()).decode()

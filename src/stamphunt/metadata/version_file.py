@@ -30,18 +30,28 @@ class VersionFile:
             with open(descriptor, "wb", buffering=0) as stream:
                 stream.write(b"%020d\n" % version)
 
-    def sync_version(self) -> None:
-        """Make the recorded version survive a power loss. It blocks."""
-        with contextlib.suppress(OSError), self._path.open("rb") as stream:
-            os.fsync(stream.fileno())
+    def sync_version(self, parent_count: int = 0) -> None:
+        """Make the version, and `parent_count` directories above it, survive a power loss."""
+        with contextlib.suppress(OSError):
+            for path in self._path, *self._path.parents[:parent_count]:
+                descriptor = os.open(path, os.O_RDONLY)
+                try:
+                    os.fdatasync(descriptor)
+                finally:
+                    os.close(descriptor)
+
+    def read_version(self) -> int:
+        """Return 0 if none is recorded."""
+        try:
+            return int(self._path.read_bytes())
+        except (FileNotFoundError, ValueError):
+            return 0
 
     def check_version(self, version: int, store_name: str) -> None:
         """Raise MetadataDamagedError if the store's `version` is older than the recorded one."""
-        with contextlib.suppress(FileNotFoundError, ValueError):
-            recorded = int(self._path.read_bytes())
-            if version < recorded:
-                raise MetadataDamagedError(
-                    store_name,
-                    f"it has lost changes: it is at version {version}, "
-                    f"but {self._path.name} records version {recorded}",
-                )
+        if version < (recorded := self.read_version()):
+            raise MetadataDamagedError(
+                store_name,
+                f"it has lost changes: it is at version {version}, "
+                f"but {self._path.name} records version {recorded}",
+            )

@@ -46,6 +46,7 @@ NODES_DIRECTORY = "nodes"
 FAULTS_DIRECTORY = "faults"
 SPOOLS_DIRECTORY = "spools"
 COMMIT_MARKS_DIRECTORY = "commit-marks"
+CHANGE_VERSIONS_DIRECTORY = "etcd-versions"
 
 
 def get_log_path(machine_directory: Path, node_name: str) -> Path:
