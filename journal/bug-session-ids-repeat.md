@@ -1,11 +1,20 @@
-# Session IDs repeat in every run
+# Session IDs repeated in every run
 
 **Found by.** An independent tester (a model).
 
-**How it shows.** A plugin's store kept rejecting the sessions that one run had fenced. In the next run, 1,412 of 2,820 writes failed.
+**How it showed.** A plugin's store kept rejecting the sessions that one run had fenced. In the next run, 1,412 of 2,820 writes failed.
 
-**Cause.** A client's session ID is its writer ID, which starts at 2 in each run.
+**Cause.** A client's session ID is its writer ID, which started at 2 in each run.
 
-**Still open.** No fix has been tried. The ID needs bits of the run ID. Many test stores recognize the load's sessions by their small IDs.
+**Fix.** With `confirms_fences`, on a store that stamphunt does not run, the writer IDs start at an offset that the run ID selects
+among the first 2^22. Adding bits of the run ID to the session ID alone was rejected: the previous release documents that it equals
+the writer ID and is below 2^32, and two of the tests' own adapters rely on that.
 
-**Test.** `test_second_run_reuses_no_session_id` is expected to fail.
+**Cost.** Such a run has at least 2^22 writer IDs instead of 2^23. Its stamps exceed 2^53, so a reader of its export needs 64-bit
+integers. That is why other runs keep their small IDs. `run.json` has a new field.
+
+**Limit.** A stamp has 23 bits for the writer, so IDs cannot be unique for ever. Two runs that use N IDs each overlap with a
+probability of about N / 2^21: by calculation, 1 in 20,000 for 100 IDs, and 1% for 20,000. A store that keys its fences by the run
+ID too has no such risk.
+
+**Test.** `test_second_run_reuses_no_session_id`. Its adapter now declares `confirms_fences`, as the tester's did.

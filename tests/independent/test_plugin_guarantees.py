@@ -3,6 +3,7 @@
 import errno
 
 import pytest
+from msgspec import structs
 
 from stamphunt.model.placement import ExtentLocation
 from tests.independent import harness
@@ -91,8 +92,13 @@ class ObjectTarget(RemoteExtentTarget):
         return ObjectServer(self.create_client(), server_name)
 
 
-def mark_open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+class FencingTarget(RemoteExtentTarget):
+    @classmethod
+    def get_contract(cls, scenario):
+        return structs.replace(super().get_contract(scenario), confirms_fences=True)
+
+    async def fence_session(self, session_id):
+        return True
 
 
 @pytest.mark.parametrize("phase", ["load", "prefill", "closing_probes"])
@@ -109,9 +115,9 @@ def test_objects_of_any_block_count_cause_no_finding(tmp_path, monkeypatch, bloc
         run.wait_for_verdict("pass")
 
 
-@mark_open_bug("a client's session ID is its writer ID, which is the same in each run")
-def test_second_run_reuses_no_session_id(tmp_path):
+def test_second_run_reuses_no_session_id(tmp_path, monkeypatch):
     """A store that has fenced a session of the first run would reject its writes in the second."""
+    monkeypatch.setitem(harness.ADAPTERS, SmallStore.adapter, f"{__name__}:FencingTarget")
     stores = SessionRecordingStore(), SessionRecordingStore()
     for index, store in enumerate(stores):
         (directory := tmp_path / str(index)).mkdir()

@@ -78,7 +78,11 @@ def plan_continuation(
     index, contracts = earlier.continuation_index + 1, earlier.earlier_contracts
     contracts += (earlier.contract,) * (index - len(contracts))
     return structs.replace(
-        spec, layout=layout, continuation_index=index, earlier_contracts=contracts
+        spec,
+        layout=layout,
+        continuation_index=index,
+        earlier_contracts=contracts,
+        incarnation_offset=earlier.incarnation_offset,
     )
 
 

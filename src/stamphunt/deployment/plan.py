@@ -13,6 +13,7 @@ from stamphunt.agent.protocol import MAX_UNNOTICED_OUTAGE_SECONDS
 from stamphunt.deployment.cluster_file import Cluster, Machine
 from stamphunt.faults.host_config import HostConfig
 from stamphunt.faults.validation import use_real_disk_faults
+from stamphunt.model.content import WRITER_LIMIT
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.layout import Layout
 from stamphunt.model.process_names import ProcessKind
@@ -101,6 +102,11 @@ def plan_run(
     )
     _check_server_indexes(spec)
     check_contract(spec.contract, len(spec.server_names))
+    if spec.contract.confirms_fences and not list_store_services(scenario):
+        # The store outlives the run, and may still reject the sessions that another run has fenced.
+        incarnation_limit = WRITER_LIMIT // (spec.clients_per_host * scenario.workload.host_count)
+        offset = spec.layout.run_id % (incarnation_limit // 2 + 1)
+        spec = structs.replace(spec, incarnation_offset=offset)
     if cluster is not None:
         return _assign_machines(_allow_unnoticed_outage(spec), cluster)
     return assign_local_endpoints(

@@ -60,6 +60,7 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     probe_on_fail: bool = False  # findings skip no check, because a gate may accept them
     continuation_index: int = 0  # the number of earlier runs on the same files and history
     earlier_contracts: tuple[Contract, ...] = ()  # of those runs; empty in earlier releases
+    incarnation_offset: int = 0  # shifts the clients' writer IDs, which are their session IDs
 
     def get_script_contract(self, continuation_index: int) -> Contract:
         """Return the contract for one run's scripts. A later run cannot add promises to it."""
@@ -104,6 +105,7 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     def make_client_writer(self, client_index: int, incarnation: int) -> int:
         """Return the writer ID of one process of a client. Each restart is a new `incarnation`."""
         index_on_host, host_index = divmod(client_index, self.scenario.workload.host_count)
+        incarnation += self.incarnation_offset
         return self.make_writer(host_index, incarnation * self.clients_per_host + index_on_host)
 
     def get_writer_client(self, writer: int) -> int:
