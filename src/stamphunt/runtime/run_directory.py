@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import re
 import secrets
 import time
 from collections.abc import Iterator
@@ -69,7 +70,8 @@ def has_final_verdict(directory: Path) -> bool:
 
 def list_campaign_runs(directory: Path) -> list[Path]:
     """Return the directories of a campaign's runs that have started, ended or not."""
-    return sorted(path.parent for path in directory.glob(f"seed-[0-9]*/{SPEC_FILE}"))
+    paths = (path.parent for path in directory.glob(f"seed-*/{SPEC_FILE}"))
+    return sorted(path for path in paths if re.fullmatch(r"seed-\d+(-retry-\d+)?", path.name))
 
 
 def list_failed_verifications(directory: Path) -> list[Path]:
