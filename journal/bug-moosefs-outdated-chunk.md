@@ -1,16 +1,21 @@
-# A MooseFS chunk file with an outdated version counts as a copy
+# A MooseFS chunk file with an outdated version counted as a copy
 
 **Found by** an independent tester (a model).
 
 **Symptom.** Two of a chunk's three files were renamed to an older version. `verify` passed, although MooseFS
-rejected both after a restart. Their bytes are still compared.
+rejected both after a restart.
 
-**Cause.** If the master's version is absent, the reader takes the latest on the disk, even an older one.
+**Cause.** If the master's version is absent, the reader takes the latest on the disk, and nothing compared the two.
 
-**Open.** Calling such a copy absent at once risks a false finding, because a chunkserver may not yet have carried
-out the master's change of the version. Two fixes gave it a heal window for that: one failed the read meanwhile,
-and one waited. On a real store, MooseFS replaced both copies within that window, and `verify` still passed. Both
-were undone, since they would also hide wrong bytes in such a copy. Not tried: comparing the bytes as now, and
-confirming the version separately, like a recorded file size.
+**Fix.** The bytes are compared as before. The reader also reports another version than the master's, through
+`describe_rejection`. That is a `replica_mismatch` for any extent of a data file, a scripted file or `probe`, after
+the same checks for faults and moves as a recorded size. In `mfsmaster/chunks.c` of 3.0.117, the master lists a new
+version before its chunkservers have it, but only a write or a truncation starts that change. These audits come a heal
+window after the last one. In case a mount retries a write later, a data file's copy is inspected again after 1 s.
+Cost: one `stat` per chunk file.
 
-**Test.** `test_chunk_file_with_an_outdated_version_is_no_copy`, on the reader alone, which is expected to fail.
+**What failed.** Two earlier fixes called such a copy absent after a further heal window. MooseFS replaced it within
+that window, so `verify` still passed, and wrong bytes in it would have been hidden.
+
+**Test.** `test_chunk_file_with_an_outdated_version_is_no_copy`, on a real store. Its earlier form required
+`list_extents` to omit the file, which would leave its bytes unread.

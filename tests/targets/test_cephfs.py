@@ -11,6 +11,7 @@ from stamphunt.targets.cephfs.objects import ObjectReader
 from stamphunt.targets.cephfs.target import locate_object
 from stamphunt.targets.protocol import ReplicaUnavailableError, allocate_buffer
 from stamphunt.targets.store_queries import run_program
+from tests.independent.test_gluster_absent_files import run_scenario
 from tests.support.real_stores import STORE_DIRECTORY, call_store, enter_store
 
 
@@ -53,3 +54,15 @@ def test_objects_are_located_and_read_as_ceph_has_them(request):
         reader.open_extent(location.key)
     call_store("hook_restart", 1)
     assert reader.list_extents([location.key]) == [location.key]
+
+
+@pytest.mark.slow
+def test_osd_that_is_down_and_out_needs_no_storage(request, tmp_path):
+    if not enter_store(request, "cephfs", SERVER_COUNT=4):
+        return
+    call_store("hook_kill", 1)
+    run_program("ceph", "osd", "down", "1")
+    run_program("ceph", "osd", "out", "1")
+    target = {"adapter": "cephfs", "osd_template": f"{STORE_DIRECTORY}/disk{{id}}"}
+    result = run_scenario(tmp_path, {"target": target})
+    assert result.returncode == 0, result.stdout + result.stderr

@@ -97,7 +97,7 @@ class FileStatus(Struct, array_like=True):
     start_address: int
     identity: tuple[int, int] | None  # (device, inode)
     excess: Excess | None
-    attributes: StoredAttributes = StoredAttributes()  # only of a first extent
+    attributes: StoredAttributes = StoredAttributes()
 
 
 class TreeRequest(Struct, array_like=True):

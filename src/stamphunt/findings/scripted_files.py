@@ -219,6 +219,9 @@ def _classify_violation(
             is_absent = answer.error in ABSENCE_ERRORS
             kind = FindingKind.MISSING_FILE if is_absent else FindingKind.UNEXPECTED_FILE
             return kind, f"failed with {answer.error}", bounds.name_step
+        case ViolationKind.DIVERGED if answer.rejection:
+            text = f"found that it has {answer.rejection}"
+            return FindingKind.REPLICA_MISMATCH, text, bounds.data_step
         case ViolationKind.DIVERGED:
             text = "found that it differs from the others, which an unknown step does not excuse"
             text += f". It has {answer.attributes}" if answer.attributes else ""

@@ -11,6 +11,7 @@ from stamphunt.model.findings import FindingKind, ReplicaEvidence
 class StoredAttributes(NamedTuple):
     size: int | None = None  # of the whole file
     description: str = ""  # of its other attributes
+    rejection: str = ""  # see `ExtentValidator`
 
 
 class AttributeDefect(NamedTuple):
@@ -25,13 +26,15 @@ class AttributeDefect(NamedTuple):
 def find_attribute_defects(
     file_size: int, copies: Mapping[int, StoredAttributes]
 ) -> dict[AttributeDefect, list[int]]:
-    """Return the servers with another size than `file_size`, or a description that most lack."""
+    """Return the servers with a wrong size, a rejection, or a description that most lack."""
     defects = defaultdict(list)
     descriptions = [copy.description for copy in copies.values() if copy.description]
-    for server, (size, description) in copies.items():
+    for server, (size, description, rejection) in copies.items():
         if size is not None and size != file_size:
             kind, content = FindingKind.WRONG_SIZE, encode_file_size(size)
             problem = f"has the recorded size {size:,}, but file_size = {file_size:,}"
+        elif rejection:
+            kind, content, problem = FindingKind.REPLICA_MISMATCH, END_OF_FILE, f"has {rejection}"
         elif description and 2 * descriptions.count(description) <= len(descriptions):
             kind, content = FindingKind.REPLICA_MISMATCH, END_OF_FILE
             others = " or ".join(sorted({*descriptions} - {description}))

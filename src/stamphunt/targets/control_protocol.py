@@ -86,7 +86,7 @@ class CopyStatus(Struct, array_like=True):
 class BlockContent(Struct):
     content: int  # a content ID
     data: bytes = b""  # only of invalid content
-    attributes: StoredAttributes = StoredAttributes()  # only of a replica's first block
+    attributes: StoredAttributes = StoredAttributes()  # only of a replica
 
 
 class WrongRead(Struct):

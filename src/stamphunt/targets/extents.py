@@ -61,11 +61,25 @@ class FileAttributeReader(Protocol):
         """Return a text that must be equal for all copies of the first extent `key`, or ""."""
 
 
-def read_stored_attributes(reader: ReplicaReader, key: str) -> StoredAttributes:
-    """Return what the server has recorded with a file's first extent `key`."""
+@runtime_checkable
+class ExtentValidator(Protocol):
+    """An optional method of an ExtentReader whose store can reject a copy with correct bytes."""
+
+    def describe_rejection(self, key: str) -> str:
+        """Return the cause, which completes "the file has", or "" for a valid or absent copy."""
+
+
+def read_stored_attributes(
+    reader: ReplicaReader, key: str, is_first: bool = True
+) -> StoredAttributes:
+    """Return what the server has recorded with extent `key`, which may be its file's first."""
+    rejection = reader.describe_rejection(key) if isinstance(reader, ExtentValidator) else ""
+    if not is_first:
+        return StoredAttributes(rejection=rejection)
     return StoredAttributes(
         reader.read_file_size(key) if isinstance(reader, FileSizeReader) else None,
         reader.describe_file_attributes(key) if isinstance(reader, FileAttributeReader) else "",
+        rejection,
     )
 
 

@@ -37,6 +37,7 @@ from stamphunt.targets.control_protocol import (
     call_any,
     is_legal_content,
 )
+from stamphunt.targets.mount_table import RemoteFile
 from stamphunt.targets.mounted import MountedTarget
 from stamphunt.targets.placement_client import LocatedExtent, PlacementClient
 from stamphunt.targets.protocol import PAGE_SIZE
@@ -266,9 +267,9 @@ class Preflight:
         )
         for server, file in zip(servers, files, strict=True):
             # The export of a store's only server does show its copy.
-            identities = {file.inode, file.location if len(names) > 1 else ""} - {""}
+            identity = file if len(names) > 1 else RemoteFile(inode=file.inode)
             for description, client_file in zip(self._descriptions, client_files, strict=True):
-                if not identities.isdisjoint(client_file):
+                if identity.is_same_file(client_file):
                     raise ConfigurationError(
                         f"the replica directory of server {names[server]} is a mount of the "
                         f"store, like {description}, and not that server's own copy. List the "
@@ -334,9 +335,11 @@ class Preflight:
         return {item: extents[index] for item, index in zip(addresses, indexes, strict=True)}
 
     async def _list_used_servers(self) -> list[int]:
-        """Leave out the spare servers of the cluster file, which have no storage yet."""
-        adapter = load_adapter(self._spec.scenario.target.adapter)
-        names = set(await run_in_thread(lambda: adapter.get_server_names(self._spec.scenario)))
+        """Leave out the spare servers of the cluster file, and those that the store has retired."""
+        scenario = self._spec.scenario
+        adapter = load_adapter(scenario.target.adapter)
+        names = set(await run_in_thread(lambda: adapter.get_server_names(scenario)))
+        names -= set(await run_in_thread(lambda: adapter.list_unused_servers(scenario)))
         return [index for index, name in enumerate(self._spec.server_names) if name in names]
 
     async def _read_replica(self, probe: ReplicaProbe) -> BlockContent:

@@ -179,6 +179,11 @@ class Target(ABC):
         """Name the servers whose replicas can be read, in index order. May be empty."""
 
     @classmethod
+    def list_unused_servers(cls, scenario: Scenario) -> list[str]:
+        """Name those of `get_server_names` that hold no data, and need no readable storage."""
+        return []
+
+    @classmethod
     def load_kernels(cls) -> None:
         """Compile or import what processes should share. Called once before they are forked."""
 

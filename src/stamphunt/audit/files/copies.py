@@ -81,8 +81,9 @@ def _read_copy(
     path, offset = request.script_id.get_path(layout, query.name), query.offset - item.extent_offset
     try:
         if key and query.kind is QueryKind.STAT:
-            size, description = read_stored_attributes(reader, key)
-            return FileAnswer(size=NO_STORED_SIZE if size is None else size, attributes=description)
+            stored = read_stored_attributes(reader, key, is_first=not item.extent_offset)
+            size = NO_STORED_SIZE if stored.size is None else stored.size
+            return FileAnswer(size=size, attributes=stored.description, rejection=stored.rejection)
         if request.is_cached and query.kind is QueryKind.READ:
             data = read_cached_copy(reader, path, key, offset, query.length)
         else:

@@ -183,9 +183,9 @@ class ScriptInspector:
             )
         reads = {extent: head + tail for extent, (head, tail) in extent_queries.items()}
         size_queries = {
-            extent: FileQuery(QueryKind.STAT, extent.name)
+            extent: FileQuery(QueryKind.STAT, extent.name, extent.offset)
             for extent, location in locations
-            if location.key and not extent.offset
+            if location.key
         }
         for extent, query in size_queries.items():
             reads[extent].append(query)

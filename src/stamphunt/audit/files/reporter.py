@@ -54,6 +54,11 @@ class FileReporter:
             servers = inspection.locations[extent].servers
             extent = extent._replace(name=violation.name)  # an unlinked file has no copy to read
             copies = {s: item for (other, s), item in inspection.copies.items() if other == extent}
+            if source == "read":  # the script may have written between the reads of two copies
+                copies = {
+                    server: [a for a in answers if a.violation.kind is not ViolationKind.DIVERGED]
+                    for server, answers in copies.items()
+                }
             finding.replicas = [self._describe_copy(entry, server, copies) for server in servers]
         finding.faults = self._faults.health.get_last_events(servers or None, MAX_FAULTS)
         if not servers and spec.contract.compare_replicas:

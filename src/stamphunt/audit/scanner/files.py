@@ -32,8 +32,9 @@ def inspect_files(layout: Layout, reader: ReplicaReader, request: FilesRequest) 
                 status = FileStatus(copy.start_address, None, read_excess(layout, file, copy))
                 if request.include_identities and isinstance(file, IdentifiedReplicaFile):
                     status.identity = file.get_identity()
-            if copy.key and not copy.start_address & BLOCK_MASK:
-                status.attributes = read_stored_attributes(reader, copy.key)
+            if copy.key:
+                is_first = not copy.start_address & BLOCK_MASK
+                status.attributes = read_stored_attributes(reader, copy.key, is_first)
         except (FileNotFoundError, NotADirectoryError):
             continue
         except OSError as error:

@@ -1,5 +1,6 @@
 """What a scan of blocks cannot see: bytes past the end of a file, and servers that share a file."""
 
+import asyncio
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -23,6 +24,7 @@ from stamphunt.transport.method import RpcError
 
 _FILES_PER_REQUEST = 128
 _CONCURRENT_SET_COUNT = 32
+_REJECTION_DELAY_SECONDS = 1.0  # a store may be changing the copy's version for a late write
 
 _Statuses = dict[int, FileStatus]  # of one copy, by server index
 
@@ -94,6 +96,8 @@ class _FileCheck:
             firsts += [self._get_first_address(start_address) for _ in found]
         if not findings:
             return
+        if any(item.attributes.rejection for copy in first.values() for item in copy.values()):
+            await asyncio.sleep(_REJECTION_DELAY_SECONDS)
         if await self._inspect_files(copies) != first:
             raise FileCheckDisturbedError(
                 "a replica file changed its size or inode during its check"

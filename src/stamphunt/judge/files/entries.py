@@ -42,6 +42,7 @@ class FileAnswer(Struct, array_like=True):
     error: str = ""  # an errno's symbol, if the error is a statement about a name
     identity: tuple[int, int] | None = None  # of a copy's `stat`: see `IdentifiedReplicaFile`
     attributes: str = ""  # of a copy's `stat`: see `FileAttributeReader`
+    rejection: str = ""  # of a copy's `stat`: see `ExtentValidator`
 
 
 class TimeSpan(Struct, frozen=True, array_like=True):

@@ -217,11 +217,11 @@ def judge_copies(
 def judge_stored_sizes(
     content: ScriptContent, bounds: StepBounds, query: FileQuery, answers: dict[int, FileAnswer]
 ) -> dict[int, IllegalAnswer]:
-    """Return the servers whose first extent has an illegal name or size, or differs from most."""
+    """Return the servers whose extent is rejected, has an illegal size, or differs from most."""
     answers = {
         server: item
         for server, item in answers.items()
-        if (item.size != NO_STORED_SIZE or item.attributes) and not item.error
+        if (item.size != NO_STORED_SIZE or item.attributes or item.rejection) and not item.error
     }
     violations = {
         server: violation
@@ -229,6 +229,8 @@ def judge_stored_sizes(
         if answer.size != NO_STORED_SIZE
         for violation in list_violations(content, bounds, query, answer)
     }
+    rejection = FileViolation(ViolationKind.DIVERGED, query.name, query.offset, query.offset)
+    violations |= {server: rejection for server, answer in answers.items() if answer.rejection}
     legal = [answers[server] for server in sorted(answers.keys() - violations.keys())]
     for server, answer in answers.items():
         if server not in violations and answer != (common := max(legal, key=legal.count)):

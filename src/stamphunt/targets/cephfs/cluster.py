@@ -41,6 +41,8 @@ class Pool(Struct, frozen=True):
 
 class _Osd(Struct, frozen=True):
     osd: int
+    is_up: int = msgspec.field(name="up")
+    is_in: int = msgspec.field(name="in")
 
 
 class _MapDump(Struct, frozen=True):
@@ -59,6 +61,7 @@ class OsdMap:
     acting_sets: dict[str, tuple[str, ...]]  # OSD names by placement group, such as "1.7f"
     # By placement group: an epoch since which its acting set is unchanged. See `advance_osd_map`.
     versions: dict[str, int] = field(default_factory=dict)
+    unused_osd_names: list[str] = field(default_factory=list)  # down and out
 
 
 @dataclass(frozen=True)
@@ -120,6 +123,7 @@ def _decode_osd_map(data: bytes) -> OsdMap:
         cluster_id=dump.fsid,
         pools={key: pool for pool in dump.pools for key in (str(pool.pool_id), pool.pool_name)},
         osd_names=[f"osd.{osd.osd}" for osd in dump.osds],
+        unused_osd_names=[f"osd.{osd.osd}" for osd in dump.osds if not (osd.is_up or osd.is_in)],
         acting_sets={
             group: tuple(f"osd.{number}" for number in members.split(",") if number)
             for group, members in _GROUP_LINE.findall(groups)

@@ -72,6 +72,10 @@ class CephFsTarget(ExtentTarget, MountClientTarget):
     def get_server_names(cls, scenario: Scenario) -> list[str]:
         return _require_osd_map(scenario).osd_names
 
+    @classmethod
+    def list_unused_servers(cls, scenario: Scenario) -> list[str]:
+        return _require_osd_map(scenario).unused_osd_names
+
     def check_mount(self, mount: Path) -> None:
         self.require_whole_blocks("the layout's object_size", _require_layout(mount).object_size)
 

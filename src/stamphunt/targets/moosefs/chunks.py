@@ -83,6 +83,15 @@ class MooseChunkReader:
         position = _HEADER_SIZE + offset
         return self._access_chunk(key, lambda path: read_cached_range(path, position, length))
 
+    def describe_rejection(self, key: str) -> str:
+        """MooseFS serves only a file with the master's version, whatever its bytes are."""
+        try:
+            name = self._access_chunk(key, lambda path: path.name)
+        except FileNotFoundError:
+            return ""
+        is_current = name == f"chunk_{key}.mfs"
+        return "" if is_current else f"the chunk file {name}, but the master lists chunk {key}"
+
     def _access_chunk(self, key: str, access_file: Callable[[Path], Result]) -> Result:
         path = self._find_exact_path(key)
         while True:
