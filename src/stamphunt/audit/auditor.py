@@ -135,6 +135,15 @@ class Auditor:
         self._repetition = self._create_final_audit(False, previous=previous)
         await self._run_with_watches(self._repetition.run(is_settled=False))
 
+    async def restart_final_audit(self, wait_until_settled: Coroutine[Any, Any, None]) -> None:
+        """Audit all blocks from the start, one heal window after `wait_until_settled` returns.
+
+        `repeat_final_audit` must follow, as after `run_final`.
+        """
+        await self._run_with_watches(wait_until_settled)
+        self._final, self._repetition = self._create_final_audit(False), None
+        await self._run_with_watches(self._final.run(is_settled=False))
+
     def has_unaudited_fault(self) -> bool:
         """Return whether a fault of the store calls for `repeat_final_audit`."""
         return self._audited_fault_times not in (None, self._get_fault_times())

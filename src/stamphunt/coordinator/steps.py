@@ -21,6 +21,7 @@ from stamphunt.coordinator.probe_file_audit import ProbeFileAudit
 from stamphunt.coordinator.probes import ClosingProbes, add_neighbors
 from stamphunt.coordinator.publisher import Publisher
 from stamphunt.coordinator.startup import compare_journal_with_archive
+from stamphunt.coordinator.unfenced_writes import UnfencedWrites
 from stamphunt.coordinator.waived_faults import record_healed_positions
 from stamphunt.findings.probe_file import build_probe_file_finding
 from stamphunt.model.evidence import DrainEvidence
@@ -69,12 +70,13 @@ class StepRunner:
         self._late_outcomes = LateOutcomeAudit(
             self._context, components.history, components.auditor
         )
+        self._unfenced_writes = UnfencedWrites(components)
         self._probe_file_audit = ProbeFileAudit(self._context, components.timeline)
         service_monitor = components.watchdog.service_monitor
         components.auditor.is_checker_unavailable = lambda: bool(service_monitor.wait_description)
         self._probe_file_audit.is_checker_unavailable = components.auditor.is_checker_unavailable
         self._audit_ended = asyncio.Event()
-        self._is_repeating_audit = False
+        self._audit_wait = ""  # what the step JUDGE or JUDGE_PROBES waits for, besides the judges
         self._saver = HistorySaver(
             self._context, components.history, self._context.machine_directory
         )
@@ -124,6 +126,7 @@ class StepRunner:
             case Step.CLOSE_WRITERS:
                 await components.monitor.stop_clients()
                 await components.reaper.settle_writers()
+                await self._unfenced_writes.record_close_times()
                 await components.files.finish_judging()
                 if (drain := self._machine.state.drain) and drain.lost_hosts:
                     await self._late_outcomes.record_start()
@@ -144,7 +147,7 @@ class StepRunner:
                 await components.files.judge_late_entries()
                 await self._judge_last_records()
                 if step == Step.JUDGE_PROBES or self._machine.job == "verify":
-                    await self._repeat_audit()
+                    await self._finish_audit()
                 if self._machine.job == "verify" and self._evidence.can_pass():
                     await self._record_complete_audit()  # only now has it read the probe file
             case Step.PROBE:
@@ -209,10 +212,10 @@ class StepRunner:
                 return _list_causes(
                     [*filter(None, [audit.waiting_for]), *audit.pending_reasons]
                 )._replace(marker=marker)
-            case Step.JUDGE | Step.JUDGE_PROBES if self._is_repeating_audit:
+            case Step.JUDGE | Step.JUDGE_PROBES if self._audit_wait:
                 # The audit has its own deadline.
                 waiting_for = self._publisher.audit_progress.waiting_for
-                return StepProgress(waiting_for or "the last comparison", timeline.get_time())
+                return StepProgress(waiting_for or self._audit_wait, timeline.get_time())
             case Step.JUDGE | Step.JUDGE_PROBES:
                 return StepProgress(marker=finding_count)
             case Step.PROBE:
@@ -290,13 +293,33 @@ class StepRunner:
             if self._evidence.is_audited():
                 await stored.save_value([])
 
+    async def _finish_audit(self) -> None:
+        """Audit everything again if an unknown write can land after the last read of its block.
+
+        Waiting before the first audit instead would extend the heal window of all other blocks.
+        """
+        components, writes = self._components, self._unfenced_writes
+        if self._machine.job == "run":
+            await writes.record_close_times()  # of the closing probes' writers
+        deadline = await writes.compute_deadline()
+        read_seconds = components.timeline.get_time()
+        if not self._context.spec.contract.compare_replicas:
+            read_seconds = self._machine.state.phase_begin_seconds.get("final_audit", read_seconds)
+        await self._repeat_audit()
+        if deadline > read_seconds and self._evidence.can_pass():
+            self._audit_wait = "the end of late_write_window, and another audit"
+            await components.auditor.restart_final_audit(writes.wait_for_deadline())
+            self._audit_wait = ""
+            self._evidence.record_audit()
+            await self._repeat_audit()
+
     async def _repeat_audit(self) -> None:
         """The read-back, the closing probes, a move or a fault may have changed any replica."""
         components, auditor = self._components, self._components.auditor
         for _ in range(MAX_FAULT_RESTARTS):
             if not self._evidence.can_pass():
                 return
-            has_new_fault, self._is_repeating_audit = auditor.has_unaudited_fault(), True
+            has_new_fault, self._audit_wait = auditor.has_unaudited_fault(), "the last comparison"
             if self._machine.job == "run":
                 await self._late_outcomes.audit_changed_blocks()
             await auditor.repeat_final_audit()
@@ -305,7 +328,7 @@ class StepRunner:
                 await components.files.compare_copies_again()
             if (has_new_fault or self._machine.job == "verify") and self._evidence.can_pass():
                 await self._audit_probe_file()
-            self._is_repeating_audit = False
+            self._audit_wait = ""
             await self._judge_last_records()
             await components.timeline.refresh()
             # The read-back that followed a fault needs one more comparison.

@@ -1,0 +1,56 @@
+"""Tracks until when the unknown writes of the load and the closing probes can land.
+
+Unless the store confirms fences, nobody journals any after the load.
+"""
+
+import asyncio
+import math
+
+from stamphunt.audit.timeouts import MAX_FAULT_RESTARTS
+from stamphunt.coordinator.components import Components
+from stamphunt.metadata.stored_value import StoredValue
+
+_KEY = "audit/writer_close_times"
+
+
+class UnfencedWrites:
+    def __init__(self, components: Components) -> None:
+        self._contract = components.context.spec.contract
+        self._faults = components.timeline
+        self._watchdog = components.watchdog
+        # By writer: run seconds after its last call.
+        self._close_times = StoredValue(components.context.metadata, _KEY, dict[int, float])
+
+    async def record_close_times(self) -> None:
+        """Call it once all writers are closed. Only the first time of each writer counts."""
+        if not self._contract.confirms_fences and (writers := await self._list_writers()):
+            close_times = await self._close_times.load_value()
+            if not writers <= close_times.keys():
+                new_times = dict.fromkeys(writers, self._faults.get_time())
+                await self._close_times.save_value(new_times | close_times)
+
+    async def compute_deadline(self) -> float:
+        """Return when `late_write_window` ends for all unfenced writes, or -infinity without any.
+
+        An open fault does not count: its own replicas are pending, and it may never end.
+        """
+        close_times = await self._close_times.load_value()
+        if not close_times or not (writers := close_times.keys() & await self._list_writers()):
+            return -math.inf
+        health, since_seconds = self._faults.health, max(close_times[item] for item in writers)
+        if (deadline := health.get_late_write_deadline(None, (), since_seconds)) < math.inf:
+            return deadline
+        return health.compute_deadline(None, since_seconds, self._contract.late_write_window or 0.0)
+
+    async def wait_for_deadline(self) -> None:
+        """Faults and stalls postpone it at most MAX_FAULT_RESTARTS times."""
+        for _ in range(MAX_FAULT_RESTARTS + 1):
+            await self._faults.refresh()
+            if (remaining_seconds := await self.compute_deadline() - self._faults.get_time()) <= 0:
+                return
+            await asyncio.sleep(remaining_seconds)
+
+    async def _list_writers(self) -> set[int]:
+        await self._watchdog.refresh_shards()
+        shards = self._watchdog.shards
+        return {writer for shard in shards for writer in shard.unsettled_writers.tolist()}
