@@ -224,9 +224,16 @@ class Judge(FailureGuard):
         if not self._state.compute_counts().writes_unknown:  # a read orders all other writes
             return [], None
         states = self.scan(np.array([start]), np.array([NO_KEY]), limit=_BATCH_SIZE)
-        is_undecided = (np.diff(states.offsets) > 1) & (states.flags == 0)
-        reads = self._state.find_last_reads(states.addresses[is_undecided])
+        reads = self.find_last_reads(states.list_undecided_addresses())
         return reads, states.addresses.item(-1) + 1 if len(states) == _BATCH_SIZE else None
+
+    def find_last_reads(self, addresses: Int64Array) -> list[LastRead]:
+        """`addresses` are a result of `BlockStates.list_undecided_addresses`."""
+        return self._state.find_last_reads(addresses)
+
+    def is_acknowledged(self, address: int, stamp: int) -> bool:
+        """`stamp` is one of several legal contents of the block."""
+        return self._state.is_acknowledged(address, stamp)
 
     def find_scan_end(self, start: int, block_count: int) -> int:
         """Return an address above `start`, with roughly `block_count` written blocks between."""

@@ -53,6 +53,7 @@ class LastRead(Struct, array_like=True):
     address: int
     changed_position: int  # as in BlockStates
     begin: int
+    content: int = 0  # the stamp that it returned
 
 
 class Note(Struct, tag=True):
@@ -103,6 +104,11 @@ class BlockStates(Struct):
     def get_stamps(self, index: int) -> list[int]:
         stamps: list[int] = self.stamps[self.offsets[index] : self.offsets[index + 1]].tolist()
         return stamps
+
+    def list_undecided_addresses(self) -> Int64Array:
+        """Return the blocks with several legal contents, and no write that can still land."""
+        addresses: Int64Array = self.addresses[(np.diff(self.offsets) > 1) & (self.flags == 0)]
+        return addresses
 
     def select_blocks(self, indexes: Int64Array) -> "BlockStates":
         """Return the states of the blocks at `indexes`, in that order."""

@@ -15,7 +15,7 @@ from stamphunt.judge.ordering.sorting import OrderedRecords
 from stamphunt.judge.ordering.stage import OrderingStage
 from stamphunt.judge.ordering.stage_state import OVERWRITTEN_KIND
 from stamphunt.judge.protocol import OrderingStatus
-from stamphunt.judge.results import Event, JudgeCounts, Note, Violation
+from stamphunt.judge.results import Event, JudgeCounts, Note
 from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.model.records import FLAG_HAS_PAYLOAD, RecordKind
 
@@ -144,7 +144,7 @@ class OrderedJudge:
         judge.advance_position(position + 1)
         return events
 
-    async def _judge_late_outcomes(self, generation: int, log_position: int) -> list[Violation]:
+    async def _judge_late_outcomes(self, generation: int, log_position: int) -> list[Event]:
         judge, late = self.judge, self.stage.take_late_outcomes(generation)
         is_overwritten = late["kind"] == OVERWRITTEN_KIND
         if is_overwritten.any():
@@ -164,7 +164,7 @@ class OrderedJudge:
             judge.admit_judged_bytes(content)
         for violation in result.violations:
             violation.position = judge.position
-        return [violation for violation in result.violations if judge.admit_violation(violation)]
+        return [*filter(judge.admit_violation, result.violations), *result.changes]
 
     def _retire_versions(self, versions: list[tuple[int, int]]) -> None:
         """Those that an open read keeps legal are tried again at the next generation."""

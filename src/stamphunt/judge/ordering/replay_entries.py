@@ -162,6 +162,14 @@ async def collect_entries(
     return concatenate_rows([entries, window.unjudged_reads, dependent_reads])
 
 
+async def read_late_results(reader: LogReader, late: RecordArray) -> RecordArray:
+    """Return the entries, with their intervals, of the reads in `late`: one row per block."""
+    pages = set((late["log_position"] // PAGE_RECORDS).tolist())
+    entries = await reader.read_entries(pages, partial(_select_blocks, np.unique(late["address"])))
+    reads = _select_results(select_rows(entries, entries["clock_id"] != 0))
+    return select_rows(reads, get_operations(reads).select_in(get_operations(late)))
+
+
 async def _select_explained_reads(
     layout: Layout, reader: LogReader, reads: RecordArray, writes: BlockValues
 ) -> RecordArray:

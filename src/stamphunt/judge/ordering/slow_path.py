@@ -13,6 +13,7 @@ import numpy as np
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.operation_index.log_reader import LogReader, expand_blocks
 from stamphunt.judge.ordering import hash_table, sorting
+from stamphunt.judge.ordering.late_changes import find_content_changes
 from stamphunt.judge.ordering.replay_entries import (
     RESULT_KINDS,
     BlockValues,
@@ -32,6 +33,7 @@ _RECORD_FIELDS = list(RECORD_DTYPE.names or ())
 class LateResult(NamedTuple):
     violations: list[Violation]
     overwritten: list[tuple[int, int]]  # (address, stamp) of versions that are no longer legal
+    changes: tuple[ContentChange, ...] = ()
 
 
 def annotate_violation(
@@ -65,7 +67,7 @@ async def judge_late_outcomes(
     contents = late["content"][lacks_bytes & (late["content"] < 0)]
     for content, read_count in Counter(contents.tolist()).items():
         judge.admit_missing_bytes(replay, content, read_count)
-    return result
+    return result._replace(changes=tuple(await find_content_changes(judge, reader, late, states)))
 
 
 def _replay_events(

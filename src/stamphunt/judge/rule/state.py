@@ -95,14 +95,23 @@ class JudgeState:
         missing = self.load_blocks(addresses, slots)
         heap, reads = self.heap, []
         for block in self.slots.reshape(-1)[slots + cache.SLOT_VALUE].tolist():
-            begin, link = h.BEFORE_ALL, heap.item(block + h.APPLIED_LIST + h.NEXT)
+            begin, stamp, link = h.BEFORE_ALL, 0, heap.item(block + h.APPLIED_LIST + h.NEXT)
             while link != block + h.APPLIED_LIST:
-                begin = max(begin, heap.item(link - h.BLOCK_LINK + h.LAST_BEGIN))
+                version = link - h.BLOCK_LINK
+                if heap.item(version + h.LAST_BEGIN) > begin:
+                    begin, stamp = heap.item(version + h.LAST_BEGIN), heap.item(version + h.KEY)
                 link = heap.item(link + h.NEXT)
             if begin > (changed_position := heap.item(block + h.CHANGED)):
-                reads.append(LastRead(heap.item(block + h.ADDRESS), changed_position, begin))
+                reads.append(LastRead(heap.item(block + h.ADDRESS), changed_position, begin, stamp))
         cache.unload_addresses(heap, self.slots, missing)
         return reads
+
+    def is_acknowledged(self, address: int, stamp: int) -> bool:
+        """`stamp` is one of several legal contents of the block."""
+        missing = self.load_blocks(np.array([address]), np.empty(1, np.int64))
+        flags: int = self.heap.item(h.look_up_node(self.heap, stamp, address) + h.FLAGS)
+        cache.unload_addresses(self.heap, self.slots, missing)
+        return flags & h.OUTCOME_MASK == h.ACKNOWLEDGED
 
     def reserve_nodes(self, record_count: int, block_count: int) -> None:
         """Grow the heap, so that applying that many records and blocks cannot overflow it."""
