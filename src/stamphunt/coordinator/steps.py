@@ -301,6 +301,7 @@ class StepRunner:
         components, writes = self._components, self._unfenced_writes
         if self._machine.job == "run":
             await writes.record_close_times()  # of the closing probes' writers
+            components.collector.begin_last_comparison()
         deadline = await writes.compute_deadline()
         read_seconds = components.timeline.get_time()
         if not self._context.spec.contract.compare_replicas:
@@ -312,6 +313,8 @@ class StepRunner:
             self._audit_wait = ""
             self._evidence.record_audit()
             await self._repeat_audit()
+        if self._evidence.can_pass():
+            await components.collector.record_repairs()
 
     async def _repeat_audit(self) -> None:
         """The read-back, the closing probes, a move or a fault may have changed any replica."""

@@ -12,7 +12,11 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from pathlib import Path
 
 from stamphunt.findings.content_changes import ContentChangeFilter
-from stamphunt.findings.inherited_damage import InheritedDamage, RemainingDamage
+from stamphunt.findings.inherited_damage import (
+    InheritedDamage,
+    RemainingDamage,
+    list_comparable_damage,
+)
 from stamphunt.findings.ledger import BriefFindings, FindingLedger, summarize_finding
 from stamphunt.findings.notes import (
     FindingNote,
@@ -79,6 +83,7 @@ class FindingCollector:
         self._inherited_damage = InheritedDamage(
             context.spec.scenario.waivers, context.spec.continuation_index
         )
+        self._repaired_addresses: set[int] = set()  # not reported since `begin_last_comparison`
         self.ledger = FindingLedger(
             self._layout, context.spec.scenario.waivers, context.spec.continuation_index
         )
@@ -126,6 +131,20 @@ class FindingCollector:
             await self._stored_remaining.save_value(remaining)
         await self._stored_verified_seconds.save_value(begin_seconds)
 
+    def begin_last_comparison(self) -> None:
+        """Call it before a run compares all replicas again."""
+        if self._has_action_waiver and self._spec.contract.compare_replicas:
+            self._repaired_addresses = list_comparable_damage(self._layout, self.ledger.findings)
+
+    async def record_repairs(self) -> None:
+        """End the waivers of the blocks that the complete last comparison has found correct."""
+        if not self._repaired_addresses or self.ledger.count != self.ledger.waived_count:
+            return
+        comparable = list_comparable_damage(self._layout, self.ledger.findings)
+        remaining, index = await self._stored_remaining.load_value(), self._spec.continuation_index
+        remaining.repair_indexes |= dict.fromkeys(self._repaired_addresses & comparable, index)
+        await self._stored_remaining.save_value(remaining)
+
     async def import_notes(self, note_directory: Path) -> None:
         """Report the findings of a verification as this run's own."""
         ledger = FindingLedger(self._layout, self._spec.scenario.waivers)
@@ -141,6 +160,9 @@ class FindingCollector:
     ) -> None:
         """Return once the findings are durable and in the ledger."""
         await self.load()
+        self._repaired_addresses.difference_update(finding.address for finding in findings)
+        for item in brief if self._repaired_addresses else ():
+            self._repaired_addresses.difference_update(item.addresses.tolist())
         for finding in findings if self._verified_seconds else ():
             if not self._inherited_damage.is_known(finding):
                 finding.verified_seconds = self._verified_seconds

@@ -15,13 +15,16 @@ from stamphunt.findings.ledger import BriefFindings, summarize_finding
 from stamphunt.findings.pair_set import PairSet
 from stamphunt.findings.waivers import check_action
 from stamphunt.model.content import ZEROS, split_stamp
-from stamphunt.model.findings import Finding, FindingKind, Stamp
+from stamphunt.model.findings import FILE_KINDS, Finding, FindingKind, Stamp
+from stamphunt.model.layout import Layout, make_address
 from stamphunt.model.scenario import Waiver
 from stamphunt.targets.control_protocol import ROUTE_PROBE_STAMP
 
 _UNWRITTEN_STAMPS = {Stamp(*split_stamp(ZEROS))}
 # Legal in every block of the probe file, so it does not identify the block's last write.
 _ROUTE_PROBE_STAMPS = {Stamp(*split_stamp(ROUTE_PROBE_STAMP))}
+# One such finding can stand for many blocks that were not compared.
+_MASKING_KINDS = (*FILE_KINDS, FindingKind.MISSING_REPLICA, FindingKind.UNREADABLE_BLOCK)
 
 
 class _Damage(NamedTuple):
@@ -50,6 +53,8 @@ class RemainingDamage(Struct):
     continuation_index: int = 0
     contents_by_address: dict[int, set[int]] = {}
     addresses_by_server: dict[str, set[int]] = {}
+    # By address: the `continuation_index` of the last run whose last comparison found it repaired.
+    repair_indexes: dict[int, int] = {}
 
     def select_servers(self, finding: Finding) -> set[str]:
         """Return the wrong replicas of `finding` that the verification found wrong too."""
@@ -79,11 +84,14 @@ class InheritedDamage:
             return
         index = finding.continuation_index or 0
         key, servers = (finding.address, finding.content), set(finding.list_wrong_servers())
-        if index >= self.remaining.continuation_index:
+        is_repaired = index <= self.remaining.repair_indexes.get(finding.address, -1)
+        if index >= self.remaining.continuation_index and not is_repaired:
             self._recent_servers_by_address.setdefault(finding.address, set()).update(servers)
         if index >= self._continuation_index and not is_imported:
             return
         self._earlier_pairs.add(key)
+        if is_repaired:
+            return
         if index < self.remaining.continuation_index:
             if finding.address not in self.remaining.contents_by_address:
                 return  # it has been repaired
@@ -123,6 +131,9 @@ class InheritedDamage:
         if index < self.remaining.continuation_index:
             addresses = np.fromiter(self.remaining.contents_by_address, np.int64)
             brief = brief.select_entries(np.isin(brief.addresses, addresses))
+        if repairs := self.remaining.repair_indexes:
+            is_kept = [repairs.get(address, -1) < index for address in brief.addresses.tolist()]
+            brief = brief.select_entries(np.array(is_kept, np.bool_))
         self._known_pairs.add(brief.addresses, brief.contents)
 
     def is_known(self, finding: Finding) -> bool:
@@ -140,7 +151,7 @@ class InheritedDamage:
         self, findings: Iterable[Finding], counted_findings: Iterable[BriefFindings] = ()
     ) -> RemainingDamage:
         """`findings` and `counted_findings` are those of a complete verification."""
-        remaining = RemainingDamage(self._end_index)
+        remaining = RemainingDamage(self._end_index, repair_indexes=self.remaining.repair_indexes)
         for brief in counted_findings:
             self._retain_damage(brief, remaining)
         for finding in findings:
@@ -165,6 +176,17 @@ class InheritedDamage:
                 was_wrong = address in previous.addresses_by_server.get(server, ())
                 if was_wrong or server in recent.get(address, ()):
                     remaining.addresses_by_server.setdefault(server, set()).add(address)
+
+
+def list_comparable_damage(layout: Layout, findings: list[Finding]) -> set[int]:
+    """Return the damaged blocks that a comparison of all replicas reports, unless repaired."""
+    findings = [finding for finding in findings if finding.script is None]
+    if any(finding.kind in _MASKING_KINDS for finding in findings):
+        return set()
+    end = make_address(layout.file_count, 0)  # the probe file has its own audit
+    return {item.address for item in findings if item.address < end}.difference(
+        item.address for item in findings if not item.list_wrong_servers()
+    )
 
 
 def _is_stored(finding: Finding) -> bool:
