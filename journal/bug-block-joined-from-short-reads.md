@@ -19,7 +19,7 @@ because the next read repeated them.) That counts as `incomplete_read`.
 
 **Cost.** A finding describes a wrong piece as a whole block of that version.
 
-**Limit.** Outside the load, only one piece is judged.
+**Limit.** [Further replies](bug-unjudged-pieces.md) of such a read are judged only in part.
 A piece of under 16 bytes may identify no version.
 A store that can never write a block in one call has no atomic block writes, so concurrent clients can tear it.
 Such a store needs a `block_size` that divides its chunks.

@@ -12,4 +12,7 @@ every checksum was wrong for good.
 **Fix.** `bit_rot`, `torn_write`, `misdirected_write` and `reverse_heal` store old content again, so they spare a block that
 fails its checksum. The test is unchanged.
 
+The window bugs read unverified bytes too. By reading their code, those bytes reach only replies and the injection log, and
+never a disk, so they need no such guard.
+
 **Test.** `test_bug_stores_no_damaged_block_again` in `tests/filestore/test_bugs.py`.

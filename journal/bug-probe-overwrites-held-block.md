@@ -10,6 +10,6 @@ After a stall, clients start requests that have had no revision.
 
 **Fix.** Probes avoid held blocks when they are planned too. Cost: a probe block's writes return up to 6 s after its hold ends.
 
-**Limit.** A write that was planned before the hold still depends on the revision.
+**Limit.** A write that was planned before the hold [still depends on the revision](bug-stalled-relay-overwrites-held-block.md).
 
 **Test.** That test now forces a stall.

@@ -15,7 +15,7 @@ Damage that a later run's own fault caused again equalled the repaired finding, 
 **Cost.** One metadata value, bounded by the limit on detailed findings. With an `action` waiver, a clean `verify` reads the
 journal's findings too.
 
-**Limit.** A run's own final audit does not record such repairs.
+A run's own last comparison [records such repairs too](bug-repair-during-the-run-stays-waived.md).
 
 **Test.** `test_loss_after_a_verified_repair_is_not_waived`, `test_verified_repair_of_one_replica_ends_its_waiver` and
 `test_repaired_damage_that_the_same_action_causes_again_stays_waived`.

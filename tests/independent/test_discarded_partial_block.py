@@ -7,9 +7,6 @@ from tests.independent.stores import runs
 from tests.independent.stores.base import ReplicatedStore
 
 CORRUPT_BYTES = b"\xa5" * 1024
-DISCARDED_BYTES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a partial block is read again without verification"
-)
 
 
 class CorruptsFirstReadAtOffset(ReplicatedStore):
@@ -31,7 +28,7 @@ class CorruptsFirstReadAtOffset(ReplicatedStore):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("has_short_reads", [False, pytest.param(True, marks=DISCARDED_BYTES)])
+@pytest.mark.parametrize("has_short_reads", [False, True])
 def test_corrupt_partial_block_is_a_finding(tmp_path, monkeypatch, has_short_reads):
     name = CorruptsFirstReadAtOffset.__name__
     monkeypatch.setitem(runs.STORES, name, CorruptsFirstReadAtOffset)

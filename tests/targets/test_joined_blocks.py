@@ -8,6 +8,7 @@ import pytest
 
 from stamphunt.model.content import make_stamp
 from stamphunt.stamp.blocks import generate_block
+from stamphunt.targets.block_call import select_read_bytes
 from stamphunt.targets.protocol import BlockStatus, IoBatch, allocate_buffer
 from stamphunt.targets.threaded import ThreadedSession
 from tests.support.ordering_logs import LAYOUT
@@ -98,3 +99,30 @@ async def test_corrupt_header_in_a_piece_without_a_stamp_is_returned():
 async def test_stored_mix_is_returned():
     mix = NEW[:512] + OLD[512:]
     assert await read_block(SplittingClient(512, itertools.repeat(mix))) == mix
+
+
+@pytest.mark.parametrize("offset", [100, 900], ids=["first_piece", "second_piece"])
+@pytest.mark.parametrize("repetition_count", [0, 2])
+async def test_corrupt_piece_of_a_repeated_read_is_returned(offset, repetition_count):
+    corrupt = NEW[:offset] + bytes([NEW[offset] ^ 1]) + NEW[offset + 1 :]
+    contents = [OLD, *[OLD, NEW] * (1 + repetition_count), corrupt, corrupt]
+    assert await read_block(SplittingClient(700, contents)) == corrupt
+
+
+async def test_corrupt_piece_of_a_failed_repeated_read_is_returned():
+    corrupt = b"x" * 700 + NEW[700:]
+    assert await read_block(SplittingClient(700, [OLD, OLD, NEW, corrupt])) == corrupt
+
+
+@pytest.mark.parametrize(("expected_sequence", "expected"), [(1, NEW), (2, OLD)], ids=range(2))
+async def test_probe_gets_the_piece_that_it_does_not_expect(expected_sequence, expected):
+    batch = await submit_read(SplittingClient(700, [NEW, NEW, OLD, OLD, OLD]))
+    assert select_read_bytes(LAYOUT, batch, [make_stamp(2, expected_sequence)]) == expected
+
+
+@pytest.mark.parametrize(
+    ("first", "expected"), [(OLD, {0: {0: make_stamp(2, 1)}}), (NEW, {})], ids=["stale", "equal"]
+)
+async def test_version_of_a_piece_that_is_read_again_is_judged(first, expected):
+    batch = await submit_read(SplittingClient(700, [first, NEW, NEW]))
+    assert (batch.buffer.tobytes(), batch.further_contents) == (NEW, expected)

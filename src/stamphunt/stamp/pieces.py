@@ -1,5 +1,7 @@
 """Identifies the version of a part of a block."""
 
+import itertools
+
 from stamphunt.model.content import SECTOR_SIZE, ZEROS
 from stamphunt.model.layout import Layout
 from stamphunt.stamp.blocks import generate_block
@@ -37,3 +39,14 @@ def identify_piece(layout: Layout, address: int, start: int, piece: bytes) -> in
         if offset % SECTOR_SIZE < _STAMP_OFFSET and value != template[offset]:
             raise CorruptPieceError
     return None
+
+
+def identify_pieces(
+    layout: Layout, address: int, data: bytes, ends: list[int]
+) -> list[tuple[slice, int]]:
+    """Return the span and content ID of each identifiable piece. Raises CorruptPieceError."""
+    return [
+        (slice(start, end), content)
+        for start, end in itertools.pairwise([0, *ends])
+        if (content := identify_piece(layout, address, start, data[start:end])) is not None
+    ]

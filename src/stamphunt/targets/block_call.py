@@ -1,11 +1,12 @@
 """One call on one block, outside the load."""
 
 import asyncio
+from collections.abc import Container
 
 import numpy as np
 
 from stamphunt.model.layout import Layout
-from stamphunt.stamp.blocks import generate_block
+from stamphunt.stamp.blocks import generate_block, identify_bytes
 from stamphunt.targets.protocol import IoBatch, Session, allocate_buffer
 
 
@@ -28,3 +29,12 @@ async def call_block(
     session.submit(batch, lambda indexes: completed.set() if len(indexes) else None)
     await completed.wait()
     return batch
+
+
+def select_read_bytes(layout: Layout, batch: IoBatch, expected: Container[int]) -> bytes:
+    """Return the block to judge. If its pieces had two versions, prefer one not in `expected`."""
+    address, data = batch.addresses.item(0), batch.buffer.tobytes()
+    further = batch.further_contents.get(0, {}).get(address)
+    if further is not None and identify_bytes(layout, address, data) in expected:
+        return generate_block(layout, address, further)
+    return data

@@ -17,7 +17,7 @@ from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.stored_attributes import StoredAttributes
 from stamphunt.runtime.context import NodeContext
 from stamphunt.targets import control_protocol as protocol
-from stamphunt.targets.block_call import call_block
+from stamphunt.targets.block_call import call_block, select_read_bytes
 from stamphunt.targets.control_protocol import (
     BlockContent,
     CopyStatus,
@@ -251,7 +251,7 @@ async def _access_block(
         raise ConfigurationError("too little space: the store refused a write of one block")
     if batch.statuses[0] != BlockStatus.OK:
         return BlockContent(UNREADABLE)
-    return identify_content(layout, probe.address, batch.buffer.tobytes())
+    return identify_content(layout, probe.address, select_read_bytes(layout, batch, probe.expected))
 
 
 def _read_replica(context: NodeContext, target: Target, probe: ReplicaProbe) -> BlockContent:

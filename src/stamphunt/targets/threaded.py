@@ -4,7 +4,6 @@ All threads are daemon threads, so a call that hangs delays neither other calls 
 """
 
 import contextlib
-import itertools
 import logging
 import threading
 import time
@@ -161,6 +160,7 @@ class ThreadedSession:
         repeated_position = -1
         issued_at = completed_at = 0
         joints: dict[int, list[int]] = {}  # by block of a read: where one call continued another
+        first_pieces: dict[int, bytes] = {}  # by block of a read: what its repetition overwrites
         try:
             while position < len(data):
                 remainder = data[position:]
@@ -182,6 +182,7 @@ class ThreadedSession:
                 if repeated_position < block_start < position:
                     position = repeated_position = block_start
                     if not batch.is_write[index]:
+                        first_pieces[position // block_size] = bytes(data[position:max_position])
                         batch.exemptions.append(UncheckedReason.INCOMPLETE_READ)
         except WriteRefusedError:
             # A partly written block stays UNKNOWN.
@@ -191,53 +192,79 @@ class ThreadedSession:
             statuses[: position // block_size] = BlockStatus.OK
             for block in sorted(item for item in joints if item < position // block_size):
                 block_data = data[block * block_size : (block + 1) * block_size]
-                self._resolve_joined_block(request, path, block, block_data, joints[block])
+                if self._resolve_joined_block(request, path, block, block_data, joints[block]):
+                    completed_at = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+            for block, piece in first_pieces.items():
+                if block < position // block_size:
+                    block_data = data[block * block_size : (block + 1) * block_size]
+                    self._restore_first_piece(request, block, block_data, piece)
             if isinstance(times := request.on_complete, TimedCompletion):
                 times.issued_at[index], times.completed_at[index] = issued_at, completed_at
         if byte_count == 0 and not batch.is_write[index]:
             return FileObservation(FileObservationKind.END_OF_FILE, offset + position)
         return None
 
+    def _restore_first_piece(
+        self, request: _QueuedCall, block_index: int, data: memoryview, piece: bytes
+    ) -> None:
+        """Have `piece`, a short reply, judged too if the repeated read in `data` differs."""
+        from stamphunt.stamp.pieces import CorruptPieceError, identify_piece
+
+        batch, index = request.batch, request.request_index
+        address = batch.addresses.item(index) + block_index
+        if data[: len(piece)] == piece:
+            return
+        try:
+            if (content := identify_piece(self._layout, address, 0, piece)) is not None:
+                batch.further_contents.setdefault(index, {}).setdefault(address, content)
+        except CorruptPieceError:
+            data[: len(piece)] = piece
+
     def _resolve_joined_block(
         self, request: _QueuedCall, path: str, block_index: int, data: memoryview, joints: list[int]
-    ) -> None:
+    ) -> bool:
         """If the separate calls made a mix in `data`, replace it with the version of one piece.
 
         Each piece is a reply of its own, so a correct store gives a legal version in each. `data`
         gets one that the next read does not confirm, and `batch.further_contents` another one.
+        Return True if it gets the corrupt reply to a repeated read instead.
         """
         # Planning a run must not import Numba.
         from stamphunt.stamp.blocks import generate_block, identify_bytes
-        from stamphunt.stamp.pieces import CorruptPieceError, identify_piece
+        from stamphunt.stamp.pieces import CorruptPieceError, identify_pieces
 
         layout, batch, block = self._layout, request.batch, bytes(data)
         address = batch.addresses.item(request.request_index) + block_index
         if identify_bytes(layout, address, block) >= 0:
-            return
+            return False
         try:
-            pieces = [
-                (slice(start, end), content)
-                for start, end in itertools.pairwise([0, *joints, len(block)])
-                if (content := identify_piece(layout, address, start, block[start:end])) is not None
-            ]
+            pieces = identify_pieces(layout, address, block, [*joints, len(block)])
         except CorruptPieceError:
-            return
+            return False
         for _ in range(_MAX_JOINED_BLOCK_READS if pieces else 0):
-            repeated = self._read_whole_block(path, split_address(address)[1] * len(block))
-            if repeated != block:
-                _, content = min((repeated[span] == block[span], item) for span, item in pieces)
-                data[:] = generate_block(layout, address, content)
-                if others := {item for _, item in pieces} - {content}:
-                    further = batch.further_contents.setdefault(request.request_index, {})
-                    further[address] = min(others)
-                batch.exemptions.append(UncheckedReason.INCOMPLETE_READ)
-                return
+            repeated, ends = self._read_whole_block(path, split_address(address)[1] * len(block))
+            if repeated == block:
+                continue
+            ranked = sorted((repeated[span] == block[span], item) for span, item in pieces)
+            contents = list(dict.fromkeys(item for _, item in ranked))
+            try:
+                identify_pieces(layout, address, repeated, ends)
+                data[:], is_corrupt = generate_block(layout, address, contents.pop(0)), False
+            except CorruptPieceError:
+                data[: len(repeated)], is_corrupt = repeated, True
+            if contents:
+                batch.further_contents.setdefault(request.request_index, {})[address] = contents[0]
+            batch.exemptions.append(UncheckedReason.INCOMPLETE_READ)
+            return is_corrupt
+        return False
 
-    def _read_whole_block(self, path: str, offset: int) -> bytes:
-        """Return no bytes after an error, or at the end of the file."""
+    def _read_whole_block(self, path: str, offset: int) -> tuple[bytes, list[int]]:
+        """Return the bytes before an error or the end of the file, and where each reply ended."""
+        ends = []
         buffer, position = allocate_buffer(self._layout.block_size).data, 0
         with contextlib.suppress(Exception):
             while (count := self._client.read_into(path, offset + position, buffer[position:])) > 0:
-                if (position := position + count) == len(buffer):
-                    return bytes(buffer)
-        return b""
+                ends.append(position := position + count)
+                if position == len(buffer):
+                    break
+        return bytes(buffer[:position]), ends

@@ -140,6 +140,10 @@ class _ClientScan:
                 read = self._identify_reply(batch, index, found if is_waiting else found.copy())
                 attempt_id = self._attempt_id if is_waiting else self._late_attempt_id
                 self._spool.add_read(attempt_id, read)
+                if further := batch.further_contents.get(index):
+                    addresses, stamps = np.array(sorted(further.items()), np.int64).T.copy()
+                    pieces = LateRead(client_index, self._start_position, addresses, stamps, {}, {})
+                    self._spool.add_read(self._late_attempt_id, pieces)
                 if is_waiting:
                     self._scan.file_defects |= read.file_defects
             while batch.exemptions:
