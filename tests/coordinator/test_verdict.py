@@ -138,6 +138,18 @@ def test_one_failed_request_between_dense_faults_is_no_shortfall():
     assert decide_verdict(SPEC, evidence)[0] == "pass"
 
 
+@pytest.mark.parametrize("field", ["writes_failed", "reads_failed"])
+@pytest.mark.parametrize(("max_fraction", "failed_count"), [(0.02, 10), (0.2, 100)])
+def test_failure_of_all_requests_between_dense_faults_is_a_shortfall(
+    field, max_fraction, failed_count
+):
+    limits = structs.replace(SPEC.scenario.verdict, max_error_fraction=max_fraction)
+    spec = structs.replace(SPEC, scenario=structs.replace(SPEC.scenario, verdict=limits))
+    evidence = change_part("load", outcomes_outside_faults=OutcomeCounts(**{field: failed_count}))
+    outcome, reasons = decide_verdict(spec, evidence)
+    assert outcome == "inconclusive" and "max_error_fraction" in reasons[0]
+
+
 def test_unfinished_run_and_unreachable_replica_are_pending():
     assert decide_verdict(SPEC, structs.replace(EVIDENCE, phase="final_audit"))[0] == "pending"
     evidence = change_part("audit", pending_reasons=["server-1 is down"])

@@ -2,12 +2,12 @@
 
 from collections.abc import Iterator
 
+from stamphunt.findings.error_limit import compute_max_error_count
 from stamphunt.model.evidence import RunEvidence
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import Scenario, VerdictSettings
 
 _MIN_ATTEMPT_COUNT = 3  # fewer steps of a kind may all have met a fault
-_MIN_ERROR_SAMPLE_SIZE = 500  # dense faults may leave so few calls that one error would be too many
 
 
 def list_file_shortfalls(scenario: Scenario, evidence: RunEvidence) -> Iterator[str]:
@@ -60,9 +60,9 @@ def _describe_errors(
     noun: str, outside_faults: tuple[int, int], fault_free: tuple[int, int], limits: VerdictSettings
 ) -> str:
     """Each pair has the failed calls and all calls. See `audit/files/errors.py`."""
-    min_count = min(outside_faults[1], _MIN_ERROR_SAMPLE_SIZE)
+    total_count = outside_faults[1]
     for failed_count, count in outside_faults, fault_free:
-        if failed_count > limits.max_error_fraction * max(count, min_count):
+        if failed_count > compute_max_error_count(limits.max_error_fraction, count, total_count):
             return (
                 f"{failed_count:,} of {count:,} {noun} failed or timed out outside faults and heal "
                 f"windows, which exceeds verdict.max_error_fraction = {limits.max_error_fraction}"

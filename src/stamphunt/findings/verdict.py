@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from msgspec import structs
 
+from stamphunt.findings.error_limit import MIN_ERROR_SAMPLE_SIZE, compute_max_error_count
 from stamphunt.findings.file_verdict import describe_tested_operations, list_file_shortfalls
 from stamphunt.model.accounting import UncheckedReason
 from stamphunt.model.evidence import (
@@ -26,7 +27,6 @@ _PHASE_REASONS = {
     "heal_window": "the heal window has not passed",
     "final_audit": "the final audit has not finished",
 }
-_MIN_ERROR_SAMPLE_SIZE = 500  # blocks
 _MAX_LISTED_ERRORS = 20
 
 
@@ -179,19 +179,20 @@ def _list_load_shortfalls(
             f"only {issued_count:,} of {planned:,.0f} planned block writes were issued, "
             f"which is below verdict.min_load_fraction = {limits.min_load_fraction}"
         )
+    request_size = max(scenario.workload.write_blocks[1], scenario.workload.read_blocks[1])
     for noun, failed_count, count, total_count in (
         ("writes", outside.writes_failed, outside.write_count, issued_count),
         ("reads", outside.reads_failed, outside.read_count, outcomes.read_count),
     ):
-        # Dense faults may leave so few blocks that one failed request would exceed the limit.
-        sample_size = max(count, min(total_count, _MIN_ERROR_SAMPLE_SIZE))
-        if failed_count > limits.max_error_fraction * sample_size:
+        if failed_count > compute_max_error_count(
+            limits.max_error_fraction, count, total_count, request_size
+        ):
             yield (
                 f"{failed_count:,} of {count:,} block {noun} outside faults and heal windows "
                 "failed or timed out, which exceeds "
                 f"verdict.max_error_fraction = {limits.max_error_fraction}"
             )
-    call_count = max(issued_count + outcomes.read_count, _MIN_ERROR_SAMPLE_SIZE)
+    call_count = max(issued_count + outcomes.read_count, MIN_ERROR_SAMPLE_SIZE)
     if load.indirect_error_count > limits.max_unchecked_fraction * call_count:
         yield (
             f"{load.indirect_error_count:,} block reads and writes on servers without a fault "
