@@ -9,10 +9,6 @@ import pytest
 from stamphunt.model.layout import split_address
 from tests.support.timed_store import TimedRun, find_contradicted_writes, find_illegal_reads
 
-# The Python calls between the store's timestamps and the checker's take this long at most. That is
-# more than 1% of a window of 0.2 ms.
-BLIND_SECONDS = 10e-6
-
 
 @pytest.fixture
 def memory_directory():
@@ -25,13 +21,9 @@ def list_contents(reads):
     return [(*read.location, read.stamp) for read in reads]
 
 
-def assert_stale_reads_are_reported(calls, reported, max_missed_fraction=0.01):
+def assert_stale_reads_are_reported(calls, reported):
     """The calls of one client's probe are ordered for certain. For other calls, a process that is
     descheduled between the store's timestamp and the checker's can hide the order.
-
-    A stale read needs two orders: write before overwrite, and overwrite before read. Two writes
-    less than BLIND_SECONDS apart can overlap for their clients, which makes either content legal
-    for any number of later reads. `run_with_defect` requires a finding unless they did overlap.
     """
     stale_reads, calls_by_block = find_illegal_reads(calls), defaultdict(list)
     for call in sorted(calls, key=lambda call: call.begin):
@@ -45,9 +37,7 @@ def assert_stale_reads_are_reported(calls, reported, max_missed_fraction=0.01):
     print(f"{len(missed)} of {len(stale_reads)} stale reads were not reported")
     assert len(stale_reads) >= 100
     assert probe_reads.isdisjoint(missed)
-    for read_gap_seconds, max_fraction in (BLIND_SECONDS, 0.01), (0.0, max_missed_fraction):
-        expected_reads = set(find_illegal_reads(calls, BLIND_SECONDS, read_gap_seconds))
-        assert len(expected_reads.intersection(missed)) <= max_fraction * len(stale_reads)
+    assert len(missed) <= 0.01 * len(stale_reads)
 
 
 def assert_findings_are_true(run):
@@ -93,7 +83,7 @@ def test_stale_reads_are_reported_and_legal_reads_are_not(
         window_seconds=window,
         uses_threads=uses_threads,
     )
-    assert_stale_reads_are_reported(calls, reported, 0.03 if window < 0.001 else 0.01)
+    assert_stale_reads_are_reported(calls, reported)
 
 
 def test_dropped_second_write_is_reported(tmp_path, memory_directory):

@@ -252,21 +252,14 @@ def _index_writes(calls):
     return writes
 
 
-def find_illegal_reads(calls, write_gap_seconds=0.0, read_gap_seconds=0.0):
-    """Return the reads of corrupt bytes, or of a version that was overwritten before they began.
-
-    An overwrite counts if it began more than `write_gap_seconds` after the version's write ended,
-    and ended more than `read_gap_seconds` before the read began.
-    """
+def find_illegal_reads(calls):
+    """Return the reads of corrupt bytes, or of a version overwritten before they began."""
     writes = _index_writes(calls)
 
     def is_illegal(read):
         versions = writes[read.location]
         end = versions[read.stamp].end if read.stamp in versions else -math.inf  # the prefill
-        is_stale = any(
-            end + write_gap_seconds < other.begin and other.end + read_gap_seconds < read.begin
-            for other in versions.values()
-        )
+        is_stale = any(end < other.begin and other.end < read.begin for other in versions.values())
         return is_stale or read.stamp in (CORRUPT, 0)
 
     return [
