@@ -1,6 +1,7 @@
 """Recorded runs on a cluster of network namespaces, with outages that stamphunt is not told of."""
 
 import contextlib
+import math
 import os
 import shutil
 import signal
@@ -127,9 +128,11 @@ class RecordedClusterRun(RecordedRun):
 
     def apply_outages(self, outages, other_steps=()):
         """Run all (seconds, function) steps, timed from the start of the load, in any phase."""
-        self.interrupted_replicas |= {
-            REPLICAS[outage.index] for outage in outages if outage.role == "server"
-        }
+        self.replica_outages += [
+            (REPLICAS[outage.index], outage.at, outage.at + (outage.duration or math.inf))
+            for outage in outages
+            if outage.role == "server"
+        ]
         self.has_client_outage |= any(outage.role == "client" for outage in outages)
         self.hosts_without_spools |= {
             outage.index for outage in outages if outage.role == "client" and destroys_copy(outage)

@@ -37,6 +37,8 @@ BASE_SETTINGS = {
     },
 }
 
+RECONNECT_SECONDS = 10  # from the end of a machine's outage until its scanner answers
+
 EXPECTED_KINDS = {
     "stale_read": "stale_read",
     "misdirected_read": "misdirected_block",
@@ -65,7 +67,7 @@ class RecordedRun(Run):
         self.record_directory = parent_directory / "record"
         self.record_directory.mkdir()
         self.store = store
-        self.interrupted_replicas = set()  # a finding may list these as unreachable
+        self.replica_outages = []  # (replica, begin, end), in seconds of the load
         self.killed_paths = set()  # the record files that existed when the whole run was killed
         self.has_client_outage = False  # one that the verdict's faults may lack
         self.hosts_without_spools = set()  # the indexes of client hosts that have lost their disk
@@ -226,7 +228,9 @@ class RecordedRun(Run):
             expected = {
                 name: "wrong" if name in injection.replicas else "correct" for name in REPLICAS
             }
-            for name in self.interrupted_replicas:
-                if states.get(name) == "unreachable":
+            load_seconds = finding["seconds"] - self.verdict["phase_begin_seconds"]["load"]
+            for name, begin, end in self.replica_outages:
+                is_down = begin <= load_seconds <= end + RECONNECT_SECONDS
+                if is_down and states.get(name) == "unreachable":
                     expected[name] = "unreachable"
             assert states == expected, (context, states)

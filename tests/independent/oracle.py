@@ -305,7 +305,7 @@ def _contradicts_other_read(writes, reads, stamp, begin):
     """A read orders `stamp` before an overlapping write that was acknowledged before `begin`."""
     acknowledged = {item.stamp: item for item in writes if item.status == "OK" and item.end < begin}
     acknowledged.pop(stamp, None)
-    write = next((item for item in writes if item.stamp == stamp), None)
+    write = next((item for item in writes if item.stamp == stamp and item.status == "OK"), None)
     first_read_end = min((item.end for item in reads if item.stamp == stamp), default=math.inf)
     if any(first_read_end < item.begin for item in acknowledged.values()):
         return True

@@ -3,10 +3,11 @@
 import copy
 import dataclasses
 import math
+import random
 
 from tests.independent import oracle
 from tests.independent.harness import RecordedRun
-from tests.independent.stamps import PREFILL
+from tests.independent.stamps import PREFILL, ZEROS
 from tests.independent.store import DirectoryStore
 
 
@@ -58,3 +59,30 @@ def test_each_check_detects_one_falsified_item(tmp_path):
     assert oracle.find_unread_blocks(without_read_back)
     store.write_replicas(stale_read.file, stale_read.block, b"x", ["replica-1"])
     assert run.find_wrong_stored_blocks() == {(stale_read.file, stale_read.block)}
+
+
+def generate_linearizable_record(generator):
+    """Operation `index` takes effect at time `index`. An unknown write may end before that."""
+    record, stamp = oracle.Record(), ZEROS
+    for index in range(1, 9):
+        begin, end = index - generator.uniform(1, 3), index + generator.uniform(0, 2)
+        is_write, status = generator.random() < 0.5, "OK"
+        if is_write:
+            stamp = index
+            if generator.random() < 0.2:
+                end, status = begin + 0.1, "UNKNOWN"
+        record.operations.append(
+            oracle.Operation("f0", 0, 1, index, is_write, begin, stamp, 0, end, status)
+        )
+    return record
+
+
+def test_linearizable_record_proves_no_finding():
+    generator = random.Random(1)
+    findings = [
+        {"file": "f0", "block": 0, "content": stamp, "source": "read", "summary": ""}
+        for stamp in range(9)
+    ]
+    for _ in range(20_000):
+        record = generate_linearizable_record(generator)
+        assert len(oracle.find_unproven_findings(record, findings)) == len(findings), record

@@ -63,8 +63,6 @@ class FailedWritesLandLate(ReplicatedStore):
 class VeryLateReplies(ReplicatedStore):
     """A few calls take effect after three heal windows, and only then return."""
 
-    settings = {"contract": {"late_write_window": 10}}  # for a client that is killed
-
     def write(self, path, offset, data):
         self.sleep(9 * self.draw_event(0.005))
         return self.store_bytes(path, offset, data)
