@@ -12,7 +12,7 @@ were missed at 0.2 ms, and in a sample of 198, two misses exceeded the limit.
 read that is stale by the clients' timestamps. The product needed no further change: a write's journaled interval is now 2 to 4 µs
 longer than the store's at the median. Which commit achieved that was not traced.
 
-**Measured** in 20 runs on four cores, beside three busy processes: samples of 542 to about 3,600 stale reads, of which at most
+**Measured** in 20 runs on four cores, beside three busy processes: samples of 542 to 3,633 stale reads, of which at most
 0.3% were missed.
 
 **Test.** `assert_stale_reads_are_reported` in tests/end_to_end/test_short_windows.py.
