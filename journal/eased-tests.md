@@ -1,7 +1,8 @@
 # Review of tests and settings that changed after a failure
 
 A model that wrote none of these changes checked whether each is as strict as before. Those that needed a fix have their own files:
-[short windows](bug-eased-short-window-test.md), [the error limit](bug-small-error-sample.md) and [the oracle](bug-widened-oracle.md).
+[short windows](bug-eased-short-window-test.md), [late writes](bug-killed-client-fenced-early.md),
+[the error limit](bug-small-error-sample.md) and [the oracle](bug-widened-oracle.md).
 
 ## The example stores' settings (J21)
 

@@ -179,7 +179,8 @@ class WriterReaper:
         if self._context.spec.contract.confirms_fences:
             await asyncio.gather(*map(self._fence_writer, writers))
         else:
-            await wait_for_late_writes(self._faults, host_index)
+            timeout = self._context.spec.scenario.workload.operation_timeout
+            await wait_for_late_writes(self._faults, host_index, timeout)
             await self._append_records(RecordKind.WRITER_FENCED, writers)
         self._fencing -= writers
 

@@ -13,9 +13,14 @@ _MIN_DELAY_SECONDS = 0.05
 _QUERIES_PER_WINDOW = 4
 
 
-async def wait_for_late_writes(faults: FaultView, host_index: int) -> None:
-    """Return once the writes that the host has ended or abandoned by now can no longer land."""
-    since = faults.get_time()
+async def wait_for_late_writes(
+    faults: FaultView, host_index: int, operation_timeout: float
+) -> None:
+    """Return once the writes that the host has ended or abandoned by now can no longer land.
+
+    An abandoned call may have just begun, so `late_write_window` follows `operation_timeout`.
+    """
+    since = faults.get_time() + operation_timeout
 
     def has_passed(now: float) -> bool:
         return now >= faults.health.get_late_write_deadline(None, [host_index], since)

@@ -203,6 +203,8 @@ async def _settle_sessions(context: NodeContext, faults: FaultView) -> None:
     contract = context.spec.contract
     window = 0.0 if contract.confirms_fences else contract.late_write_window or 0.0
     timeout = SETTLE_TIMEOUT_SECONDS + 2 * window + _get_longest_fault_seconds(context)
+    operation_timeout = context.spec.scenario.workload.operation_timeout
+    timeout += operation_timeout if window else 0.0
     unsettled = dict(hosts)
 
     async def settle_session(session_id: int) -> None:
@@ -212,7 +214,7 @@ async def _settle_sessions(context: NodeContext, faults: FaultView) -> None:
                     await asyncio.sleep(_RETRY_DELAY_SECONDS)
             else:
                 logger.warning("waiting late_write_window=%g s for failed prefill writes", window)
-                await wait_for_late_writes(faults, hosts[session_id])
+                await wait_for_late_writes(faults, hosts[session_id], operation_timeout)
         del unsettled[session_id]
 
     try:
