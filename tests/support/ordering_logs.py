@@ -194,5 +194,8 @@ class ScriptedHost:
         self._log.appends += self.timeline.encode_records(self.buffer.take_records(), 0).values()
         self._log.appends.append(self.timeline.encode_watermark(scanned_at, is_last))
 
+    def shift_clock(self, seconds):
+        self._offset += round(seconds * 1e9)
+
     def _get_local_time(self, seconds):
         return self._offset + round(seconds * 1e9)

@@ -254,5 +254,5 @@ async def test_bounds_across_missed_exchanges_count_as_wide(tmp_path):
     log.hosts[0].add_write(1, 0.1, 0.11, count=3)
     log.ship_records(0.25)
     log.hosts[0].add_write(1, 0.3, 0.31)
-    status = (await judge_log(log, 5.0, tmp_path)).ordered.stage.get_status()
+    status = (await judge_log(log, 121.0, tmp_path)).ordered.stage.get_status()
     assert (status.operations_with_narrow_bounds, status.operations_with_wide_bounds) == (3, 1)

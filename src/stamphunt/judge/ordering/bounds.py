@@ -15,7 +15,8 @@ from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.runtime.jit import subroutine
 
 MAX_DRIFT_PPM = 200
-MAX_EXCHANGE_GAP_NANOSECONDS = 2_000_000_000
+# The drift margin is also the tolerance within which two freezes cancel out unnoticed: 24 ms here.
+MAX_EXCHANGE_GAP_NANOSECONDS = 120_000_000_000
 _DRIFT_DIVISOR = 1_000_000 // MAX_DRIFT_PPM
 
 
