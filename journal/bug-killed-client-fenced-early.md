@@ -11,6 +11,7 @@
 window of 3 s again, and passed with three seeds.
 
 **Cost.** On a store that confirms no fences, such a fence comes up to `operation_timeout` later, and a late write is legal until then.
+So is [a tear](bug-tear-outlasts-killed-writer.md) that is overwritten before the fence.
 
 **Limit.** A killed client's write that lands after both times is still a finding, because it breaks the contract. Nothing reports the
 end of such a call, so some bound is needed. `VeryLateReplies`, whose calls take 9 s, needs a longer `operation_timeout` if its
