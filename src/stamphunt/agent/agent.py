@@ -7,7 +7,12 @@ from functools import cache
 from typing import Any
 
 from stamphunt.agent import protocol
-from stamphunt.agent.metadata_monitor import MetadataMonitor, OutageCounter
+from stamphunt.agent.metadata_monitor import (
+    MetadataMonitor,
+    OutageCounter,
+    PeerMonitor,
+    RollbackMonitor,
+)
 from stamphunt.agent.processes import Process
 from stamphunt.agent.reporter import AgentReporter
 from stamphunt.agent.spawner import Spawner
@@ -45,6 +50,8 @@ async def serve_machine(
     executor = FaultExecutor(context, host_config, supervisor, has_services)
     metadata_monitor = MetadataMonitor(context.metadata)
     contact_monitor = MetadataMonitor(context.metadata)
+    rollback_monitor = RollbackMonitor(context)
+    peer_monitor = PeerMonitor()
     reports_contact = is_cluster and bool(context.spec.layout.script_shard_count)
     stall_monitor = StallMonitor(context.spec.contract.heal_window)
     _register_handlers(
@@ -56,15 +63,19 @@ async def serve_machine(
         machine_incarnation,
         executor.get_late_exits,
         (node_outages or contact_monitor).get_contact_token if reports_contact else str,
+        lambda: rollback_monitor.error,
+        peer_monitor.get_contact_token,
     )
 
     async def run_processes() -> None:
         # Undoing a fault that a crash left may start clients, which need the metadata store.
         await supervisor.start(processes.keys() & {METADATA_PROCESS})
         await executor.start()
+        if context.index:  # on machine 0, the coordinator's first change checks it, with a timeout
+            await rollback_monitor.check_store()
         start_listening(context)
         has_servers = any(item.is_service and item.role == "server" for item in processes.values())
-        if context.index in context.spec.machine_indexes["server"]:
+        if context.index in context.spec.list_store_machines():
             stall_monitor.watch_scheduler()
         if has_servers:
             stall_monitor.watch_disk(context.machine_directory, syncs_metadata=not is_cluster)
@@ -73,6 +84,8 @@ async def serve_machine(
             metadata_monitor.run() if is_cluster and has_servers else asyncio.Event().wait()
         )
         probing = [contact_monitor.run()] if reports_contact and not node_outages else []
+        probing += [rollback_monitor.run()] if is_cluster else []
+        probing += [peer_monitor.run(context)] if reports_contact else []
         await asyncio.gather(supervisor.start(processes), monitoring, *probing)
 
     stop_requested = asyncio.Event()
@@ -106,6 +119,8 @@ def _register_handlers(
     machine_incarnation: str,
     get_late_exits: Callable[[], dict[Node, LateExits]] = dict,
     get_contact_token: Callable[[], str] = str,
+    get_metadata_error: Callable[[], str] = str,
+    get_peer_token: Callable[[], str] = str,
 ) -> None:
     incarnation = secrets.token_hex(8)
     adapter = load_adapter(context.spec.scenario.target.adapter)
@@ -127,10 +142,13 @@ def _register_handlers(
             stall_monitor.list_stalls(),
             machine_incarnation,
             get_contact_token(),
+            get_metadata_error(),
+            get_peer_token(),
         )
 
     AgentReporter(context, create_report)
     register = context.network.register
+    register(protocol.PING, lambda *_: None)
     register(protocol.GET_CPU_USAGE, lambda *_: supervisor.get_cpu_usage())
     register(protocol.SELECT_DEAD_WRITERS, lambda ids, _: supervisor.select_dead_writers(ids))
     register(protocol.STOP_CLIENTS, lambda *_: supervisor.retire(client_names))
