@@ -242,8 +242,6 @@ class UnreportedWriteWatch:
         stale_stamps = {
             stamp for stamp in found_stamps if _is_overwritten(stamp, successors, writes)
         }
-        if self._environment.context.spec.contract.consistency != "linearizable":
-            stale_stamps -= writes.keys() - ended_stamps  # they may land again after a read of them
         contents = np.array(item.contents)
         is_stale = np.array([not stale_stamps.isdisjoint(stamps) for stamps in versions])
         if successors and len(ended_stamps) == len(writes):  # each later write can cause these anew
