@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
-from collections.abc import Awaitable, Callable, Set
+from collections.abc import Awaitable, Callable, Iterable, Set
 from dataclasses import replace
 from typing import NoReturn
 
@@ -24,7 +24,6 @@ from stamphunt.audit.scope import NO_ADDRESSES, Ranges, merge_addresses
 from stamphunt.audit.worker.protocol import ComparisonRequest
 from stamphunt.audit.worker.sources import SourceError
 from stamphunt.model.arrays import BoolArray, Int64Array
-from stamphunt.runtime.tasks import gather_results
 from stamphunt.transport.method import RpcError
 
 logger = logging.getLogger(__name__)
@@ -100,7 +99,7 @@ class OverdueBlocks:
                     self._confirm_single_copies(np.array(partly_read), generation, servers)
                 )
         try:
-            await gather_results(map(_log_failure, calls))
+            await _run_comparisons(calls)
         finally:
             self._running_addresses = np.setdiff1d(self._running_addresses, taken, True)
 
@@ -128,7 +127,7 @@ class OverdueBlocks:
 
         is_silent = _mark_server_extents(due_extents, silent_servers)
         parts = map(due_extents.select_extents, (~is_silent, is_silent))
-        await gather_results(_log_failure(confirm_extents(part)) for part in parts)
+        await _run_comparisons(map(confirm_extents, parts))
 
     async def _confirm_single_copies(
         self, addresses: Int64Array, generation: Generation, excluded_servers: set[int]
@@ -198,12 +197,13 @@ class OverdueBlocks:
         self._dismiss_blocks(decided)
 
 
-async def _log_failure(call: Awaitable[None]) -> None:
-    """An RpcError of `call` must not cancel the comparisons that have already read their copies."""
-    try:
-        await call
-    except RpcError as error:
-        logger.info("cannot confirm the overdue blocks: %s", error)
+async def _run_comparisons(calls: Iterable[Awaitable[None]]) -> None:
+    """An RpcError of one of `calls` must not cancel those that have already read their copies."""
+    for error in await asyncio.gather(*calls, return_exceptions=True):
+        if isinstance(error, RpcError):
+            logger.info("cannot confirm the overdue blocks: %s", error)
+        elif error is not None:
+            raise error
 
 
 def _mark_server_extents(extent_map: ExtentMap, servers: Set[int]) -> BoolArray:
