@@ -62,11 +62,6 @@ def reconnect_relay_before_node(machines):
     wait_until(lambda: not node.children())
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a verification does not close the writers of intents that follow the verdict",
-)
 def test_verify_passes_after_a_lost_client_host_returns(tmp_path):
     with Machines(tmp_path) as machines:
         output_directory = run_without_client_machine(machines, tmp_path)

@@ -38,11 +38,6 @@ def kill_verification(cluster, empty_mount):
             os.killpg(process.pid, signal.SIGKILL)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="equal announcements do not make the nodes read the new RunSpec",
-)
 def test_verify_does_not_use_the_mounts_of_a_killed_continuation(tmp_path):
     store, other_mount = tmp_path / "store", tmp_path / "other"
     store.mkdir()

@@ -78,7 +78,7 @@ _ACTIVITY_STEPS = {
     Activity.LATE_WRITERS: _list_steps(Step.HEAL, Step.AUDIT),
     Activity.FINAL_AUDIT: _list_steps(Step.HEAL, Step.AUDIT),
 }
-_VERIFY_ACTIVITIES = {Activity.WATCHDOG, Activity.FINAL_AUDIT}
+_VERIFY_ACTIVITIES = {Activity.WATCHDOG, Activity.LATE_WRITERS, Activity.FINAL_AUDIT}
 
 # The phase that a step begins. It is saved before the step has any effect.
 _PHASES: dict[Step, RunPhase] = {

@@ -7,17 +7,16 @@ import secrets
 import select
 import socket
 import time
-import zlib
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from typing import TypeVar
 
-from msgspec import Struct, msgpack
+from msgspec import Raw, Struct, msgpack
 from xxhash import xxh3_64_hexdigest
 
 from stamphunt.agent.protocol import STATUS_KEY
 from stamphunt.deployment.cluster_file import Cluster
-from stamphunt.deployment.machine import open_etcd
+from stamphunt.deployment.machine import compute_spec_checksum, open_etcd
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.store import MetadataUnavailableError
 from stamphunt.model.errors import ConfigurationError
@@ -44,7 +43,7 @@ class Announcement(Struct):
     is_verify: bool = False
     cleaning_id: int = 0  # if not 0, the machines remove the run's data; random for each request
     fault_check_id: int = 0  # likewise, but they only report whether a fault has not been undone
-    endpoints_checksum: int = 0  # makes the machines restart if a resumed run has new addresses
+    spec_checksum: int = 0  # makes the machines restart for a continuation, or for new addresses
 
 
 class CleaningReport(Struct):
@@ -89,14 +88,15 @@ class Announcer:
     def announce_run(self, spec: RunSpec, is_running: bool, is_verify: bool = False) -> None:
         run_id = spec.layout.run_id
         self._put_value(f"{run_id:016x}/spec", spec)
-        checksum = zlib.crc32(msgpack.encode(spec.endpoints, order="sorted"))
-        announcement = Announcement(run_id, is_running, is_verify, endpoints_checksum=checksum)
+        checksum = compute_spec_checksum(spec)
+        announcement = Announcement(run_id, is_running, is_verify, spec_checksum=checksum)
         self._put_value(_KEY, announcement)
 
     @contextmanager
     def announce_cleaning(self, spec: RunSpec, is_fault_check: bool) -> Iterator[None]:
         """Afterwards the cluster's last run is announced again, unless it has been cleaned."""
         run_id, previous = spec.layout.run_id, self.read_announcement()
+        previous_spec = self._retry_request(lambda: self._store.get(f"{run_id:016x}/spec"))
         self._retry_request(lambda: self._store.delete_prefix(f"{run_id:016x}/cleaning/"))
         self._put_value(f"{run_id:016x}/spec", spec)
         request_id = 1 + secrets.randbits(62)
@@ -108,6 +108,8 @@ class Announcer:
             yield
         finally:
             if previous and (is_fault_check or previous.run_id != run_id):
+                if previous_spec:
+                    self._put_value(f"{run_id:016x}/spec", Raw(previous_spec.value))
                 self._put_value(_KEY, previous)
             else:
                 self._retry_request(lambda: self._store.delete(_KEY))

@@ -4,6 +4,9 @@ from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from msgspec import json
+from xxhash import xxh3_64_intdigest
+
 from stamphunt.deployment.cluster_file import Cluster
 from stamphunt.metadata.machine_changes import MachineChanges
 from stamphunt.metadata.remote import RemoteStore
@@ -38,7 +41,8 @@ class MachineRun:
         endpoints = self.spec.endpoints
         source_host = endpoints[source_name].host if source_name and not self.cluster else None
         # The runs of a cluster use the same ports, and machines change over at different moments.
-        token = b"%s/%x" % (self.credentials.token, self.spec.layout.run_id)
+        identity = compute_spec_checksum(self.spec) if self.cluster else self.spec.layout.run_id
+        token = b"%s/%x" % (self.credentials.token, identity)
         network = Network(endpoints, replace(self.credentials, token=token), source_host)
         metadata: MetadataStore
         if self.cluster is None:
@@ -56,6 +60,12 @@ class MachineRun:
             machine_directory=self.directory,
             is_verify=self.is_verify,
         )
+
+
+def compute_spec_checksum(spec: RunSpec) -> int:
+    """Decode `spec` first, which converts an int in a float field as on the other machines."""
+    decoded = json.decode(json.encode(spec), type=RunSpec)
+    return xxh3_64_intdigest(json.encode(decoded, order="sorted"))
 
 
 def open_etcd(
