@@ -11,10 +11,6 @@ from tests.support.runs import run_command
 
 pytestmark = pytest.mark.slow
 
-WRONG_LAYOUT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a scripted file is located by another's layout"
-)
-
 
 def write_scenario(directory, store_name, operation):
     settings = read_example(store_name) | {"duration": "3s", "contract": {"heal_window": "2s"}}
@@ -38,7 +34,6 @@ def assert_command_passes(*arguments):
     assert result.returncode == 0, result.stdout + result.stderr
 
 
-@WRONG_LAYOUT
 def test_continuation_passes_with_a_new_cephfs_layout(request, tmp_path):
     if not enter_store(request, "cephfs", SERVER_COUNT=3):
         return
@@ -48,7 +43,7 @@ def test_continuation_passes_with_a_new_cephfs_layout(request, tmp_path):
     assert_command_passes(*command, tmp_path / "second", "--continue-from", tmp_path / "first")
 
 
-@pytest.mark.parametrize("enables_shards", [False, pytest.param(True, marks=WRONG_LAYOUT)])
+@pytest.mark.parametrize("enables_shards", [False, True])
 def test_unsharded_files_pass_after_sharding_is_enabled(request, tmp_path, enables_shards):
     if not enter_store(request, "gluster", SERVER_COUNT=3):
         return

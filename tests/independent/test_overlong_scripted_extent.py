@@ -11,9 +11,6 @@ from tests.support.runs import run_command
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an extent is read only up to the file's size"
-)
 def test_data_past_the_end_of_a_scripted_shard_is_a_finding(request, tmp_path):
     if not enter_store(request, "gluster", SERVER_COUNT=3, **SHARDED):
         return

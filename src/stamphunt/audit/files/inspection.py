@@ -20,10 +20,13 @@ from stamphunt.judge.files.final_state import (
     find_shared_copies,
     has_only_zeros,
     judge_copies,
+    judge_excess,
     judge_stored_sizes,
     judge_under_replication,
     list_client_queries,
     list_copy_queries,
+    list_excess_queries,
+    list_excess_searches,
     list_hole_queries,
     needs_copies,
 )
@@ -44,6 +47,7 @@ from stamphunt.model.layout import Layout
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.scripted_files import FileLocation
 from stamphunt.runtime.context import NodeContext
+from stamphunt.targets.extents import ExtentTarget
 from stamphunt.targets.registry import load_adapter
 from stamphunt.targets.server_registry import ServerRegistry
 from stamphunt.transport.method import Method, Request, Response, RpcError
@@ -115,7 +119,11 @@ class ScriptInspector:
         self._timeout = self._read_timeout + _REPLY_MARGIN_SECONDS
         self._host_count = scenario.workload.host_count
         self._failure_times: dict[int, float] = {}  # by host
-        self.route_count = load_adapter(scenario.target.adapter).get_distinct_client_count(scenario)
+        adapter = load_adapter(scenario.target.adapter)
+        self._has_plain_extents = (
+            issubclass(adapter, ExtentTarget) and adapter.has_plain_extent_files
+        )
+        self.route_count = adapter.get_distinct_client_count(scenario)
         self.registry = ServerRegistry(context)
 
     async def read_back_script(
@@ -174,6 +182,13 @@ class ScriptInspector:
             extent: [] if is_cached else list_hole_queries(script, extent.name, location)
             for extent, location in locations
         }
+        excess_queries: dict[FileExtent, list[FileQuery]] = {
+            extent: [] for extent, location in locations if location.key and self._has_plain_extents
+        }
+        for extent in () if is_cached else excess_queries:
+            searches[extent] += list_excess_searches(
+                script, extent.name, inspection.locations[extent]
+            )
         results = await self._query_copies(entry, inspection, searches, is_cached)
         extent_queries = {}
         for extent, location in locations:
@@ -181,7 +196,14 @@ class ScriptInspector:
             extent_queries[extent] = list_copy_queries(
                 script, bounds, extent.name, location, offsets - {0}
             )
-        reads = {extent: head + tail for extent, (head, tail) in extent_queries.items()}
+            if extent in excess_queries:
+                excess_queries[extent] = list_excess_queries(
+                    script, bounds, extent.name, location, offsets - {0}
+                )
+        reads = {
+            extent: head + tail + excess_queries.get(extent, [])
+            for extent, (head, tail) in extent_queries.items()
+        }
         size_queries = {
             extent: FileQuery(QueryKind.STAT, extent.name, extent.offset)
             for extent, location in locations
@@ -205,6 +227,12 @@ class ScriptInspector:
                 parts = {key: {q: copy[q] for q in part} for key, copy in answers[extent].items()}
                 for server, items in judge_copies(content, bounds, parts, is_tail).items():
                     inspection.copies.setdefault((extent, server), []).extend(items)
+            for query in excess_queries.get(extent, []):
+                replies = {server: copy[query] for server, copy in answers[extent].items()}
+                for server, item in judge_excess(content, bounds, query, replies).items():
+                    # One finding per copy is enough. That of a tail may still be dismissed.
+                    if all(other.is_tail for other in inspection.copies[extent, server]):
+                        inspection.copies[extent, server].append(item)
             machines = {server: self._get_machine(server) for server in answers[extent]}
             shared = find_shared_copies(bounds, extent.name, answers[extent], machines)
             for server, item in shared.items():

@@ -97,16 +97,10 @@ def list_copy_queries(
     It is read in parts that end with each size's page, so that an error can be located.
     The pages at `page_offsets`, which lie in holes, are read too.
     """
-    reads = [FileQuery(QueryKind.READ, name, offset, _PAGE_SIZE) for offset in page_offsets]
-    reads = sorted(reads + list_read_queries(script, name), key=lambda item: item.offset)
+    reads = _list_copy_reads(script, name, page_offsets)
     if not location.key:
         return [*reads, FileQuery(QueryKind.STAT, name)] if location.servers else [], []
-    sizes = [
-        state.get_image(inode).size
-        for inode in list_inodes(script, bounds, name)
-        if inode is not None
-        for state in script.states[bounds.size_step : bounds.last_step + 1]
-    ] or [0]
+    sizes = _list_legal_sizes(script, bounds, name)
     start, extent_end = location.offset, location.offset + location.extent_size
     middle, end = (min(max(size, start), extent_end) for size in (min(sizes), max(sizes)))
     tail_start = middle - middle % _PAGE_SIZE if middle < end else end
@@ -114,6 +108,42 @@ def list_copy_queries(
     edges = [tail_start, *sorted(edge for edge in page_ends if tail_start < edge < end), end]
     tail_queries = [item for span in pairwise(edges) for item in _clip_reads(reads, *span)]
     return _clip_reads(reads, start, middle), tail_queries
+
+
+def list_excess_searches(script: Script, name: str, location: FileLocation) -> list[FileQuery]:
+    """Return a search of the extent's part after the last of `list_read_queries`."""
+    last = list_read_queries(script, name)[-1]
+    start = max(last.offset + last.length, location.offset)
+    length = location.offset + location.extent_size - start
+    return [FileQuery(QueryKind.SEARCH, name, start, length)] if length > 0 else []
+
+
+def list_excess_queries(
+    script: Script,
+    bounds: StepBounds,
+    name: str,
+    location: FileLocation,
+    page_offsets: Collection[int],
+) -> list[FileQuery]:
+    """Like `list_copy_queries`, from the page with the largest legal size to the extent's end."""
+    size = max(_list_legal_sizes(script, bounds, name))
+    start = max(size - size % _PAGE_SIZE, location.offset)
+    reads = _list_copy_reads(script, name, page_offsets)
+    return _clip_reads(reads, start, location.offset + location.extent_size)
+
+
+def _list_copy_reads(script: Script, name: str, page_offsets: Collection[int]) -> list[FileQuery]:
+    reads = [FileQuery(QueryKind.READ, name, offset, _PAGE_SIZE) for offset in page_offsets]
+    return sorted(reads + list_read_queries(script, name), key=lambda item: item.offset)
+
+
+def _list_legal_sizes(script: Script, bounds: StepBounds, name: str) -> list[int]:
+    return [
+        state.get_image(inode).size
+        for inode in list_inodes(script, bounds, name)
+        if inode is not None
+        for state in script.states[bounds.size_step : bounds.last_step + 1]
+    ] or [0]
 
 
 def _clip_reads(reads: list[FileQuery], start: int, end: int) -> list[FileQuery]:
@@ -211,6 +241,25 @@ def judge_copies(
                     violation=violation, bounds=bounds, query=read, answer=answer, is_tail=is_tail
                 )
                 items.append(illegal)
+    return results
+
+
+def judge_excess(
+    content: ScriptContent, bounds: StepBounds, read: FileQuery, answers: dict[int, FileAnswer]
+) -> dict[int, IllegalAnswer]:
+    """Return the servers that differ from most past the largest legal size.
+
+    A store may keep truncated bytes there, but they must not depend on the replica.
+    """
+    readable = {server: answers[server] for server in sorted(answers) if not answers[server].error}
+    replies, results = list(readable.values()), {}
+    for server, answer in readable.items():
+        if answer != (common := max(replies, key=replies.count)):
+            item = _compare_reads(content, read, answer, common)
+            if item.start >= max(_list_legal_sizes(content.script, bounds, read.name)):
+                results[server] = IllegalAnswer(
+                    violation=item, bounds=bounds, query=read, answer=answer
+                )
     return results
 
 

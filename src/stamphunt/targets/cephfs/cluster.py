@@ -71,6 +71,11 @@ class FileLayout:
     pool: str
     namespace: str
 
+    @property
+    def has_plain_objects(self) -> bool:
+        """Each object is one range of the file, and its key needs no escaping."""
+        return self.stripe_count == 1 and bool(re.fullmatch(r"[\w.-]*", self.namespace, re.ASCII))
+
 
 def query_osd_map(epoch: int = 0) -> OsdMap:
     """Get a map from a monitor, by default the current one. The manager's `pg dump` would lag."""

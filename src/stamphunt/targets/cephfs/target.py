@@ -4,6 +4,8 @@ import re
 from collections.abc import Sequence
 from pathlib import Path
 
+from msgspec import structs
+
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.placement import (
     LOST_EXTENT,
@@ -13,6 +15,7 @@ from stamphunt.model.placement import (
     ExtentState,
 )
 from stamphunt.model.scenario import Contract, Scenario
+from stamphunt.model.scripted_files import FileLocation
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.shared_call import SharedCall
 from stamphunt.targets.cephfs import cluster
@@ -46,6 +49,7 @@ class CephFsTarget(ExtentTarget, MountClientTarget):
         # A file keeps its layout and its inode number, so later queries need no metadata server.
         self._layout: FileLayout | None = None
         self._inodes: dict[int, int] = {}  # by file index
+        self._resolved_layouts: dict[FileLayout, FileLayout] = {}  # see `cluster.resolve_pool`
 
     @classmethod
     def get_contract(cls, scenario: Scenario) -> Contract:
@@ -96,9 +100,28 @@ class CephFsTarget(ExtentTarget, MountClientTarget):
             for file_index, object_index in extents
         ]
 
+    async def locate_file(self, path: str) -> FileLocation | None:
+        location = await super().locate_file(path)
+        if not (location and location.key):
+            return location
+        try:
+            layout = await run_in_thread(lambda: cluster.read_file_layout(self.mounts[0] / path))
+        except FileNotFoundError:
+            return FileLocation()
+        return structs.replace(location, extent_size=layout.object_size)
+
     async def locate_file_extents(self, path: str, indexes: Sequence[int]) -> list[ExtentLocation]:
-        inode = (await run_in_thread((self.mounts[0] / path).stat)).st_ino
-        layout, osd_map = await self._get_layout(), await self._query_osd_map()
+        """The directory's layout may have changed since the run's other files were created."""
+        file = self.mounts[0] / path
+        inode, stored_layout = await run_in_thread(
+            lambda: (file.stat().st_ino, cluster.read_file_layout(file))
+        )
+        osd_map = await self._query_osd_map()
+        if (layout := self._resolved_layouts.get(stored_layout)) is None:
+            layout = await run_in_thread(lambda: cluster.resolve_pool(stored_layout, osd_map))
+            self._resolved_layouts[stored_layout] = layout
+        if not (layout.has_plain_objects and osd_map.pools[layout.pool].has_plain_copies):
+            raise OSError(f"the adapter cannot compare the replicas of {path}, which has {layout}")
         return [locate_object(osd_map, layout, f"{inode:x}.{index:08x}") for index in indexes]
 
     def open_server(self, server_name: str) -> ObjectReader:
@@ -171,7 +194,7 @@ def _require_layout(mount: Path) -> FileLayout:
         ) from error
     if layout.stripe_count != 1:
         raise _describe_unsupported(f"the layout has stripe_count={layout.stripe_count}, not 1")
-    if not re.fullmatch(r"[\w.-]*", layout.namespace, re.ASCII):
+    if not layout.has_plain_objects:
         raise _describe_unsupported(f"the layout has pool_namespace={layout.namespace!r}")
     return layout
 

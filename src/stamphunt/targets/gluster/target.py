@@ -203,9 +203,10 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
 
     async def locate_file(self, path: str) -> FileLocation | None:
         location = await super().locate_file(path)
-        if location and location.key and (shard_size := await self._query_shard_size([path])):
-            return structs.replace(location, extent_size=shard_size)
-        return location
+        if not (location and location.key):
+            return location
+        shard_size = await self._query_shard_size([path])  # 0 if it predates `features.shard`
+        return structs.replace(location, key=path if shard_size else "", extent_size=shard_size)
 
     async def locate_extents(self, extents: Sequence[ExtentId]) -> list[ExtentLocation]:
         get_path = self.context.spec.layout.get_path
