@@ -42,7 +42,7 @@ DATA = CONTENT.generate_step_bytes(2)
 TORN, FOREIGN = DATA[:1000], DATA[:1000] + b"?" * 100
 
 
-def inspect_failed_append(copies, is_moving=False):
+def inspect_failed_append(copies, is_moving=False, has_plain_extents=False):
     """`copies` has each server's bytes, or None for a media error."""
     versions = itertools.count(1, is_moving)
 
@@ -62,6 +62,7 @@ def inspect_failed_append(copies, is_moving=False):
 
     context = SimpleNamespace(spec=SPEC, network=Mock(call=call_process), metadata=None)
     inspector = ScriptInspector(context)
+    inspector._has_plain_extents = has_plain_extents
     inspector.registry = Mock(load_indexes=AsyncMock(), get_scanner_index=lambda server: server)
     entry = ScriptEntry(CONTENT.script_id, 0, 0, ScriptOutcome.FAILED, 1)
     return asyncio.run(inspector.inspect_copies(entry, NO_FAULTS))
@@ -132,3 +133,12 @@ def test_data_within_a_large_hole_of_one_copy_is_a_finding():
     case = Case(0, StoreBehavior(has_all_operations=True), load_seconds=30.0)
     (result,) = run_cases([case], corrupt_one_large_hole)
     assert "1 corrupt_block in 1 file(s) on server" in result.report.reasons[0]
+
+
+@pytest.mark.parametrize(
+    ("long_count", "has_plain_extents", "expected"), [(1, True, [0]), (3, True, []), (1, False, [])]
+)
+def test_copies_must_be_equal_past_the_largest_legal_size(long_count, has_plain_extents, expected):
+    copies = [DATA + b"?"] * long_count + [DATA] * (3 - long_count)
+    inspection = inspect_failed_append(copies, has_plain_extents=has_plain_extents)
+    assert [server for (_, server), items in inspection.copies.items() if items] == expected

@@ -15,6 +15,7 @@ from stamphunt.findings.probe_file import build_probe_file_finding
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.scenario import KIB, MIB
 from stamphunt.targets.posix_client import PosixClient
+from stamphunt.targets.preflight import Preflight
 from stamphunt.targets.registry import load_adapter
 from stamphunt.testing.harness import start_harness
 from tests.support.namespaces import enter_namespaces, mount_tmpfs, run_volume_function
@@ -303,3 +304,15 @@ async def test_reader_pinned_to_a_lagging_replica_has_no_cache(tmp_path, store, 
     monkeypatch.setattr(PosixClient, "read_into", read_pinned)
     findings = await list_preflight_findings(tmp_path, store, [replica], file_size=32 * KIB)
     assert {item.kind for item in findings} == {"stale_read"}
+
+
+@pytest.mark.parametrize("is_wrong", [False, True])
+async def test_wrong_size_of_the_probe_file_is_saved(tmp_path, store, monkeypatch, is_wrong):
+    if is_wrong:
+        monkeypatch.setattr(PosixClient, "get_size", lambda *_: 7)
+    spec = create_target_spec("posix", {"mounts": [str(store)]}, heal_window=0.2)
+    async with start_harness(spec, tmp_path) as harness:
+        await harness.control.prepare()
+        reads = await Preflight(harness.coordinator).list_host_reads(0)
+    findings = [build_probe_file_finding(spec, read) for read in reads]
+    assert [(item.kind, item.found_size) for item in findings] == [("wrong_size", 7)] * is_wrong

@@ -9,9 +9,10 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
-from stamphunt.model.content import MISSING, UNREADABLE
+from stamphunt.model.content import MISSING, UNREADABLE, encode_file_size
 from stamphunt.model.errors import ConfigurationError
-from stamphunt.model.layout import Layout, split_address
+from stamphunt.model.file_observation import FileObservationKind
+from stamphunt.model.layout import split_address
 from stamphunt.model.placement import Placement
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.stored_attributes import StoredAttributes
@@ -158,7 +159,7 @@ def serve_target_control(context: NodeContext, target: Target) -> None:
             sessions.append(session)
             slots += [session] * min(session.max_outstanding_requests, _MAX_PROBES_PER_SESSION)
         session = slots.pop()
-        found = await _access_block(session, context.spec.layout, probe, next(sequences))
+        found = await _access_block(context, session, probe, next(sequences))
         slots.append(session)
         if probe.stamp is None:
             save_read_if_wrong(context, WrongRead(probe, found))
@@ -244,9 +245,14 @@ def _register_handler(
 
 
 async def _access_block(
-    session: Session, layout: Layout, probe: Probe, sequence: int
+    context: NodeContext, session: Session, probe: Probe, sequence: int
 ) -> BlockContent:
+    layout = context.spec.layout
     batch = await call_block(session, layout, probe.address, sequence, probe.stamp)
+    observation = batch.file_observations.get(0)
+    if observation and observation.kind == FileObservationKind.WRONG_SIZE:  # others fail the call
+        wrong_size = BlockContent(encode_file_size(observation.size))
+        save_read_if_wrong(context, WrongRead(probe, wrong_size))
     if batch.statuses[0] == BlockStatus.REFUSED:
         raise ConfigurationError("too little space: the store refused a write of one block")
     if batch.statuses[0] != BlockStatus.OK:
@@ -264,8 +270,8 @@ def _read_replica(context: NodeContext, target: Target, probe: ReplicaProbe) -> 
         reader = target.open_replica(probe.server_index)
         with contextlib.closing(open_copy(reader, layout.get_path(file_index), probe.key)) as file:
             count = file.read_into(offset - start, buffer)
-            if not block and probe.key:
-                attributes = read_stored_attributes(reader, probe.key)
+            if probe.key:
+                attributes = read_stored_attributes(reader, probe.key, is_first=not block)
             elif not block:  # a short file may only lack the parts of other servers
                 attributes = StoredAttributes(max(file.get_size(), layout.file_size))
     except (OSError, ReplicaUnavailableError) as error:

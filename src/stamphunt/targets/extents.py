@@ -69,9 +69,7 @@ class ExtentValidator(Protocol):
         """Return the cause, which completes "the file has", or "" for a valid or absent copy."""
 
 
-def read_stored_attributes(
-    reader: ReplicaReader, key: str, is_first: bool = True
-) -> StoredAttributes:
+def read_stored_attributes(reader: ReplicaReader, key: str, is_first: bool) -> StoredAttributes:
     """Return what the server has recorded with extent `key`, which may be its file's first."""
     rejection = reader.describe_rejection(key) if isinstance(reader, ExtentValidator) else ""
     if not is_first:

@@ -4,7 +4,7 @@ import contextlib
 
 from msgspec import msgpack
 
-from stamphunt.model.content import UNREADABLE, Defect, get_defect, make_stamp
+from stamphunt.model.content import UNREADABLE, Defect, decode_file_size, get_defect, make_stamp
 from stamphunt.model.layout import Layout
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import replace_file
@@ -43,6 +43,7 @@ def is_wrong_at_any_time(content: int, expected: list[int]) -> bool:
 def save_read_if_wrong(context: NodeContext, read: WrongRead) -> None:
     if is_wrong_at_any_time(read.found.content, read.probe.expected):
         name = f"{read.probe.address}_{min(read.found.content, 1)}"  # one per kind
+        name += "" if decode_file_size(read.found.content) is None else "_size"
         name += _get_suffix(context)
         with contextlib.suppress(OSError):  # a full disk must not also lose the reply
             replace_file(context.disk.directory / name, msgpack.encode(read))
