@@ -12,7 +12,9 @@ confirmed if a reply of the same script was flagged in the same respect. Neither
 | MooseFS | 120 s | 807 | 7 `stale_read`, 1 `lost_write` | 0 |
 | Sharded GlusterFS with write-behind | 30 s | 206 | 40 `wrong_size`, 5 `corrupt_block`, 4 `lost_write`, 2 `missing_file`, 1 `stale_read` | 1 `lost_write` |
 
-The last came from the audit of the bricks, which the replay does not see. Its script had a wrong reply about a name.
+The last came from the audit of the bricks, which the replay does not see. It was
+[a false finding](bug-deleted-file-read-as-shard.md). Two other kinds came from that audit in an earlier run, and remain
+unconfirmed: a `corrupt_block`, and a `wrong_size` after a rename.
 
 The replay also flagged 9, 25 and 15 scripts without a finding. It is stricter than the contract: it allows no size
 inside an unsynced write, and no zeros in a read that overlaps a truncation. Most of the 39 that were listed look like

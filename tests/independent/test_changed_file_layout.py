@@ -6,8 +6,16 @@ import pytest
 import tomli_w
 
 from stamphunt.model.findings import FindingKind
-from tests.support.real_stores import STORE_DIRECTORY, call_store, enter_store, read_example
+from stamphunt.testing.harness import start_harness
+from tests.support.real_stores import (
+    SHARDED,
+    STORE_DIRECTORY,
+    call_store,
+    enter_store,
+    read_example,
+)
 from tests.support.runs import run_command
+from tests.support.targets import create_target_spec
 
 pytestmark = pytest.mark.slow
 
@@ -55,3 +63,18 @@ def test_unsharded_files_pass_after_sharding_is_enabled(request, tmp_path, enabl
             graph_path = STORE_DIRECTORY / mount_name / ".meta/graphs/active/volfile"
             call_store("wait_until", "grep", "-q", "features/shard", graph_path)
     assert_command_passes("verify", tmp_path / "run")
+
+
+async def test_deleted_file_of_a_sharded_volume_is_not_read_as_a_shard(request, tmp_path):
+    """An absent shard reads as zeros, which would be a loss if the name may still exist."""
+    if not enter_store(request, "gluster", SERVER_COUNT=3, **SHARDED):
+        return
+    spec = create_target_spec("gluster", {"mounts": [f"{STORE_DIRECTORY}/A"]}, file_count=1)
+    async with start_harness(spec, tmp_path) as harness:
+        await harness.control.prepare()
+        target, path = harness.client_targets[0], f"{spec.layout.directory}/scripted"
+        (file := STORE_DIRECTORY / "A" / path).write_bytes(b"data")
+        assert (await target.locate_file(path)).key == path
+        file.unlink()
+        location = await target.locate_file(path)
+        assert (location.servers, location.key) == ((0, 1, 2), "")
