@@ -6,14 +6,18 @@ import pytest
 import tomli_w
 
 from stamphunt.model.findings import FindingKind
-from tests.support.real_stores import STORE_DIRECTORY, call_store, enter_store, read_example
+from stamphunt.testing.harness import start_harness
+from tests.support.real_stores import (
+    SHARDED,
+    STORE_DIRECTORY,
+    call_store,
+    enter_store,
+    read_example,
+)
 from tests.support.runs import run_command
+from tests.support.targets import create_target_spec
 
 pytestmark = pytest.mark.slow
-
-WRONG_LAYOUT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a scripted file is located by another's layout"
-)
 
 
 def write_scenario(directory, store_name, operation):
@@ -38,7 +42,6 @@ def assert_command_passes(*arguments):
     assert result.returncode == 0, result.stdout + result.stderr
 
 
-@WRONG_LAYOUT
 def test_continuation_passes_with_a_new_cephfs_layout(request, tmp_path):
     if not enter_store(request, "cephfs", SERVER_COUNT=3):
         return
@@ -48,7 +51,7 @@ def test_continuation_passes_with_a_new_cephfs_layout(request, tmp_path):
     assert_command_passes(*command, tmp_path / "second", "--continue-from", tmp_path / "first")
 
 
-@pytest.mark.parametrize("enables_shards", [False, pytest.param(True, marks=WRONG_LAYOUT)])
+@pytest.mark.parametrize("enables_shards", [False, True])
 def test_unsharded_files_pass_after_sharding_is_enabled(request, tmp_path, enables_shards):
     if not enter_store(request, "gluster", SERVER_COUNT=3):
         return
@@ -60,3 +63,18 @@ def test_unsharded_files_pass_after_sharding_is_enabled(request, tmp_path, enabl
             graph_path = STORE_DIRECTORY / mount_name / ".meta/graphs/active/volfile"
             call_store("wait_until", "grep", "-q", "features/shard", graph_path)
     assert_command_passes("verify", tmp_path / "run")
+
+
+async def test_deleted_file_of_a_sharded_volume_is_not_read_as_a_shard(request, tmp_path):
+    """An absent shard reads as zeros, which would be a loss if the name may still exist."""
+    if not enter_store(request, "gluster", SERVER_COUNT=3, **SHARDED):
+        return
+    spec = create_target_spec("gluster", {"mounts": [f"{STORE_DIRECTORY}/A"]}, file_count=1)
+    async with start_harness(spec, tmp_path) as harness:
+        await harness.control.prepare()
+        target, path = harness.client_targets[0], f"{spec.layout.directory}/scripted"
+        (file := STORE_DIRECTORY / "A" / path).write_bytes(b"data")
+        assert (await target.locate_file(path)).key == path
+        file.unlink()
+        location = await target.locate_file(path)
+        assert (location.servers, location.key) == ((0, 1, 2), "")
