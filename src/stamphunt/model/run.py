@@ -13,6 +13,8 @@ A node is a role and an index, such as server 2. It has one data directory and s
 Client K runs on client host `K % host_count`. Each machine runs one `agent-N`.
 """
 
+from collections.abc import Mapping, Sequence
+
 from msgspec import Struct, field, structs
 
 from stamphunt.model.content import FIRST_CLIENT_WRITER
@@ -26,6 +28,11 @@ FORMAT_VERSION = 1
 HISTORY_FORMAT_VERSION = 2  # of a saved shard; version 2 orders operations by measured times
 COORDINATOR = ProcessKind.COORDINATOR.get_name(0)
 METADATA_PROCESS = ProcessKind.METADATA.get_name(0)  # serves the SQLite store of a local run
+
+
+def select_metadata_machines(machine_indexes: Mapping[Role, Sequence[int]]) -> set[int]:
+    """Omit machine 0, which also stands for a metadata node that no machine lists."""
+    return set(machine_indexes.get("metadata", ())) - {0}
 
 
 class Endpoint(Struct, frozen=True, array_like=True):
@@ -53,6 +60,7 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     probe_on_fail: bool = False  # findings skip no check, because a gate may accept them
     continuation_index: int = 0  # the number of earlier runs on the same files and history
     earlier_contracts: tuple[Contract, ...] = ()  # of those runs; empty in earlier releases
+    incarnation_offset: int = 0  # shifts the clients' writer IDs, which are their session IDs
 
     def get_script_contract(self, continuation_index: int) -> Contract:
         """Return the contract for one run's scripts. A later run cannot add promises to it."""
@@ -74,6 +82,15 @@ class RunSpec(Struct, frozen=True, kw_only=True):
             "metadata": len(self.metadata_names),
         }[role]
 
+    def list_store_machines(self) -> set[int]:
+        """Return the machines with a server or a metadata node of the store."""
+        return {*self.machine_indexes["server"], *select_metadata_machines(self.machine_indexes)}
+
+    def list_ring_machines(self) -> list[int]:
+        """Return the machines that may have a store node or a client. Each pings the next."""
+        roles: tuple[Role, ...] = "server", "metadata", "client"
+        return sorted({index for role in roles for index in self.machine_indexes.get(role, ())})
+
     def get_agent_name(self, role: Role, index: int) -> str:
         return ProcessKind.AGENT.get_name(self.machine_indexes[role][index])
 
@@ -88,6 +105,7 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     def make_client_writer(self, client_index: int, incarnation: int) -> int:
         """Return the writer ID of one process of a client. Each restart is a new `incarnation`."""
         index_on_host, host_index = divmod(client_index, self.scenario.workload.host_count)
+        incarnation += self.incarnation_offset
         return self.make_writer(host_index, incarnation * self.clients_per_host + index_on_host)
 
     def get_writer_client(self, writer: int) -> int:
