@@ -15,6 +15,8 @@ byte during the continuation, which passed. The second fix missed that the verif
 **Fix.** Only the stamp of a read's finding is not compared, and only until the continuation's verification has reported that file.
 
 **Still open.** If a read found the damage, further damage before that verification is waived too:
-`test_further_damage_of_a_scripted_file_is_not_waived`.
+`test_further_damage_of_a_scripted_file_is_not_waived`. A verification waives it even if the audit found the first damage, because
+it identifies known damage by the script alone: `test_verification_waives_only_the_audited_script_damage`. Comparing offsets would
+miss damage after the first wrong byte. A fix needs a saved digest of every damaged copy, and was not tried.
 
 **Test.** `test_scripted_file_inherits_an_action_at_another_offset` in tests/findings/test_inherited_damage.py.

@@ -53,18 +53,7 @@ class ClosingProbeTarget(ReadBackTarget):
     affects_read_back = False
 
 
-@pytest.mark.parametrize(
-    "target_name",
-    [
-        "ReadBackTarget",
-        pytest.param(
-            "ClosingProbeTarget",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a closing call journals one piece"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("target_name", ["ReadBackTarget", "ClosingProbeTarget"])
 def test_both_pieces_of_a_block_are_judged_after_the_load(tmp_path, monkeypatch, target_name):
     monkeypatch.setitem(harness.ADAPTERS, SmallStore.adapter, f"{__name__}:{target_name}")
     with start_run(tmp_path, SmallStore()) as run:

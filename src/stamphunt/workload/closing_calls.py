@@ -35,7 +35,7 @@ from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import replace_file
 from stamphunt.runtime.writer_ids import reserve_incarnations
 from stamphunt.stamp.blocks import identify_bytes
-from stamphunt.targets.block_call import call_block
+from stamphunt.targets.block_call import call_block, select_read_bytes
 from stamphunt.targets.protocol import BlockStatus, Session, Target
 from stamphunt.transport.method import Method
 from stamphunt.transport.task_set import TaskSet
@@ -95,6 +95,7 @@ class ClosingCallService:
         self._writers: dict[tuple[int, bool], _Writer] = {}
         self._readers: list[_Writer] = []  # also the stopped ones
         self._writer_locks: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._written_stamps: dict[int, list[int]] = {}  # by address: this process's last write
         self._order_lock = asyncio.Lock()
         prefix = secrets.token_hex(8)
         self._file_names = (f"{prefix}-{index:012}{_RECORD_SUFFIX}" for index in itertools.count())
@@ -207,9 +208,10 @@ class ClosingCallService:
         status, server_flags = batch.statuses.item(0), encode_server(batch.served_by.item(0))
         observation = batch.file_observations.get(0)
         if call.is_write:
+            self._written_stamps[address] = [operation]
             await append_record(*_WRITE_OUTCOMES.get(status, failure))
         elif status == BlockStatus.OK:
-            data = batch.buffer.tobytes()
+            data = select_read_bytes(self._layout, batch, self._written_stamps.get(address, []))
             content = identify_bytes(self._layout, address, data)
             payload = data if content < 0 else b""
             await append_record(RecordKind.READ_RESULT, server_flags, content, payload)
