@@ -4,11 +4,13 @@ from operator import methodcaller
 
 import pytest
 
-from tests.coordinator.test_simulated_known_limits import mark_open_defect, run_damaging_case
+from tests.coordinator.test_simulated_known_limits import run_damaging_case
 from tests.independent.test_temporary_replica_states import SparseLoadCase
 from tests.support.simulation.whole_run import store
-from tests.support.simulation.whole_run.cases import DATA_SERVERS, HEAL_WINDOW, StoreDefect
+from tests.support.simulation.whole_run.cases import DATA_SERVERS, HEAL_WINDOW, Case, StoreDefect
 from tests.support.simulation.whole_run.defects import DefectInjector
+from tests.support.simulation.whole_run.pool import run_cases
+from tests.support.verdicts import create_fault
 
 pytestmark = pytest.mark.slow
 
@@ -29,10 +31,7 @@ def heal_last_copy_late():
     store.SimulatedStore.serve_tree = lambda _, group: group.expected
 
 
-@pytest.mark.parametrize(
-    "replica_count",
-    [3, pytest.param(2, marks=mark_open_defect("the queue reads replica_count + 2 copies"))],
-)
+@pytest.mark.parametrize("replica_count", [3, 2])
 def test_late_heal_of_a_surplus_copy_fails(replica_count):
     case = SparseLoadCase(
         0,
@@ -43,3 +42,14 @@ def test_late_heal_of_a_surplus_copy_fails(replica_count):
     )
     report = run_damaging_case(case, heal_last_copy_late)
     assert report.outcome == "fail", report
+
+
+def test_correct_surplus_copies_pass():
+    faults = tuple(
+        create_fault("server", "kill", [index], 1.0 + 4 * index, 1.0) for index in (0, 1)
+    )
+    case = Case(
+        0, load_seconds=9.0, has_files=False, contract={"replica_count": 2}, planned_faults=faults
+    )
+    (result,) = run_cases([case], heal_last_copy_late)  # `case` has no defect to trigger
+    assert result.report.outcome == "pass", result.report

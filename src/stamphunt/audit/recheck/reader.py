@@ -62,8 +62,11 @@ class CopyReader:
         copies = Copies(servers, np.full_like(servers, UNREADABLE), np.zeros_like(servers, bool))
         has_keys = any(item.key for item in locations)
 
+        is_selected = ~np.isin(servers, [NO_SERVER, *excluded_servers])
+        # With more than `width` copies, an unread one leaves the block to a comparison of all.
+        is_selected[:, -1] &= np.array([len(item.servers) <= width for item in locations])[indexes]
         # Cells are indexes into the flattened arrays of `copies`, here grouped by server.
-        cells = np.flatnonzero(~np.isin(servers, [NO_SERVER, *excluded_servers]))
+        cells = np.flatnonzero(is_selected)
         cells = cells[np.argsort(servers.ravel()[cells], kind="stable")]
         cell_servers, cell_addresses = servers.ravel()[cells], addresses[cells // width]
         is_first = np.diff(cell_servers, prepend=NO_SERVER) != 0
