@@ -16,6 +16,11 @@ failed, from before the deadline until the heal. On GlusterFS, a fault of the fi
 A late confirmation needs two more rules. The deadline of a new copy is kept for 600 s after it has passed, because it may excuse an
 earlier read. A record from before a `late_heal` is no recurrence: a first version counted one heal twice.
 
+An independent tester (a model) found two false findings in the first version, both from a move away and back during the outage. So a judge's
+read counts only if the coordinator knew its location before. After failed queries, an `ExtentTarget` gets a finding only for an older stamp,
+unless the extent is on all servers, because the versions of MooseFS and GlusterFS can miss such a move. See
+tests/independent/test_returning_copies.py. The case of `test_deadline_is_enforced_during_a_placement_outage` with zeros on a chunk is expected to fail.
+
 **Cost.** Up to 8,192 addresses per pass of all shards, and two direct reads of each due block during an outage.
 
 **No fix for the copy's own scanner.** Only that process reads the server. Take a copy that is stale at 0.8 heal windows, when the scanner

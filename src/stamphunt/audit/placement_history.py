@@ -71,6 +71,7 @@ class PlacementHistory:
         self.reshaped_seconds = -math.inf
         # With the keys of `_arrivals`, for a read that is confirmed over a heal window later.
         self.expired_arrival_deadlines: dict[tuple[int, int], float] = {}
+        self.located_seconds: dict[int, float] = {}  # by tracked extent: since when it is unchanged
         self._next_expiry_seconds = -math.inf
         self._first_query_seconds = math.inf
         self._earlier_query_seconds: dict[
@@ -82,6 +83,7 @@ class PlacementHistory:
         self.restarted_window_count = 0  # after gaps in the queries
         for extent, location in index.locations.items():
             self._record_change(extent, None, location)
+            self.located_seconds[extent] = faults.get_time()
 
     @property
     def _health(self) -> ReplicaSetHealth:
@@ -130,6 +132,8 @@ class PlacementHistory:
             previous = self._index.locations.get(extent)
             if location != previous and location.state != ExtentState.UNKNOWN:
                 self._record_change(extent, previous, location)
+                if extent < self._index.tracked_count:
+                    self.located_seconds[extent] = now
                 if saved := self._unrestored.pop(extent, None):
                     self._restore_extent(extent, saved, location)
             if (

@@ -91,6 +91,7 @@ class Comparator:
     ) -> None:
         """A wrong copy waits for at most `placement_timeout` for a successful placement query."""
         self._placement_timeout = placement_timeout
+        self._query_retry_count = 0
         self._environment = environment
         self._faults = environment.faults
         self._reporter = environment.reporter
@@ -164,7 +165,11 @@ class Comparator:
     ) -> BoolArray:
         """Like `read_due_copies`, for `contents` that another process read at `start_seconds`."""
         is_valid, is_due = await self.confirm_copies(extent_map, generation.seconds, start_seconds)
-        is_due &= is_valid
+        # A location that this process did not know at the read may follow a move away and back.
+        located_seconds = self._environment.locator.history.located_seconds
+        is_due &= is_valid & extent_map.mark_extents(
+            lambda extent, _: located_seconds.get(extent, math.inf) <= start_seconds
+        )
         indexes = extent_map.extent_group.get_extent_indexes(addresses)
         # It is too late for the reads of `_select_possibly_moved`.
         has_version = extent_map.mark_extents(lambda _, location: bool(location.version))
@@ -359,6 +364,7 @@ class Comparator:
             is_void[has_wrong] = await self._select_possibly_moved(
                 extent_map, previous, found, is_wrong[:, has_wrong]
             )
+        retry_count = self._query_retry_count
         current, is_valid = await self._confirm_deadlines(
             previous, generation_seconds, start_seconds
         )
@@ -375,6 +381,11 @@ class Comparator:
             is_stale = is_wrong[:, has_wrong] & (found.contents > ZEROS)
             is_proven[:, has_wrong] |= is_stale & (np.array(has_stayed).T & is_valid)[:, indexes]
         is_proven[:, has_wrong] &= self._select_arrived(extent_map, start_seconds)[:, indexes]
+        locator = self._environment.locator
+        if self._query_retry_count > retry_count and not locator.has_table:
+            # An extent's version can miss a move away and back, which leaves no older stamp.
+            may_move = previous.count_copies() < len(locator.registry.get_names())
+            is_proven[:, has_wrong] &= (found.contents > ZEROS) | ~may_move[indexes]
         return is_proven, is_void
 
     async def _select_possibly_moved(
@@ -441,6 +452,7 @@ class Comparator:
             except PlacementUnavailableError:
                 if self._faults.get_time() >= deadline or locator.geometry != extent_group.geometry:
                     raise
+            self._query_retry_count += 1
             await asyncio.sleep(_PLACEMENT_RETRY_SECONDS)
 
     def _select_arrived(self, extent_map: ExtentMap, start_seconds: float) -> BoolArray:
