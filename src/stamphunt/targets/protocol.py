@@ -200,7 +200,7 @@ class Target(ABC):
 
     @abstractmethod
     async def open_session(self, client_index: int, session_id: int) -> Session:
-        """Open a session on client host `client_index % host_count`. IDs are never reused."""
+        """Open a session on client host `client_index % host_count`. A run reuses no ID."""
 
     @abstractmethod
     def open_replica(self, server_index: int) -> ReplicaReader:
