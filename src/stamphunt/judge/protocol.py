@@ -131,6 +131,10 @@ LIST_CHANGED_BLOCKS: Method[tuple[int, int, int], Int64Array] = Method(
 GET_OPERATIONS: Method[tuple[int, int, list[int], int], list[Operation]] = Method(
     "judge.get_operations", tuple[int, int, list[int], int], list[Operation]
 )
+# (address, min_position, stamp). The reply is that of `OperationFinder.find_writes_since`.
+GET_WRITES_SINCE: Method[tuple[int, int, int], list[Operation]] = Method(
+    "judge.get_writes_since", tuple[int, int, int], list[Operation]
+)
 # (address, min_position)
 EXPLAIN_BLOCK: Method[tuple[int, int], BlockExplanation] = Method(
     "judge.explain_block", tuple[int, int], BlockExplanation

@@ -67,6 +67,7 @@ class JudgeService:
             protocol.LIST_CHANGED_BLOCKS, lambda request, _: self._list_changed_blocks(*request)
         )
         register(protocol.GET_OPERATIONS, lambda request, _: self._get_operations(*request))
+        register(protocol.GET_WRITES_SINCE, lambda request, _: self._get_writes_since(*request))
         register(protocol.EXPLAIN_BLOCK, lambda request, _: self._explain_block(*request))
         register(protocol.GET_EVENTS, lambda request, _: self._get_events(request))
         register(protocol.EXPORT_CHECKPOINT, lambda request, _: self._export_checkpoint(*request))
@@ -187,6 +188,15 @@ class JudgeService:
                     log_position = event.log_position if event.log_position >= 0 else log_position
             finder = OperationFinder(state.create_reader(state.log_position))
             return await finder.find_evidence(address, stamps, log_position)
+
+    async def _get_writes_since(
+        self, address: int, min_position: int, stamp: int
+    ) -> list[Operation]:
+        follower = self._get_follower(self._layout.get_shard(address))
+        state = await follower.get_state(min_position)
+        with follower.guard_request(state):
+            finder = OperationFinder(state.create_reader(state.log_position))
+            return await finder.find_writes_since(address, stamp)
 
     async def _explain_block(self, address: int, min_position: int) -> BlockExplanation:
         follower = self._get_follower(self._layout.get_shard(address))

@@ -31,7 +31,7 @@ from stamphunt.audit.scope import NO_ADDRESSES, merge_addresses
 from stamphunt.audit.worker.observation import BlockHistory, Observation
 from stamphunt.judge.operation_index.operations import MAX_STAMPS
 from stamphunt.judge.ordering.proof import compute_order_proof
-from stamphunt.judge.protocol import GET_OPERATIONS
+from stamphunt.judge.protocol import GET_OPERATIONS, GET_WRITES_SINCE
 from stamphunt.judge.results import BlockStates
 from stamphunt.model.accounting import UncheckedReason
 from stamphunt.model.arrays import Int64Array
@@ -228,12 +228,7 @@ class UnreportedWriteWatch:
             for operation in operations
             if operation.type == "write" and operation.begin < item.end_position
         }
-        ended_stamps = {
-            stamp
-            for stamp, write in writes.items()
-            if (position := _get_last_position(write)) is not None
-            if position < item.generation_position
-        }
+        ended_stamps = {stamp for stamp, write in writes.items() if _has_ended(write, item)}
         successors = [
             stamp
             for stamp in found_stamps
@@ -245,10 +240,11 @@ class UnreportedWriteWatch:
         contents = np.array(item.contents)
         is_stale = np.array([not stale_stamps.isdisjoint(stamps) for stamps in versions])
         if successors and len(ended_stamps) == len(writes):  # each later write can cause these anew
-            is_stale |= np.isin(contents, (ZEROS, MISSING))
-            # `operations` has only the latest ones, so it may lack a write that is overwritten.
+            is_suspect = np.isin(contents, (ZEROS, MISSING))
             if set(successors) & set(legal_stamps) and len(request[2]) <= MAX_STAMPS:
-                is_stale |= (contents < ZEROS) & (contents != UNREADABLE)
+                is_suspect |= (contents < ZEROS) & (contents != UNREADABLE)
+            if is_suspect.any() and await self._was_quiescent(item, successors[0], positions):
+                is_stale |= is_suspect
         # The heal may be later than `item`, which then shows no recurrence.
         has_late_heal = partial(self._environment.reporter.has_late_heal, item.address)
         is_stale &= np.logical_not(list(map(has_late_heal, item.contents)))
@@ -270,6 +266,18 @@ class UnreportedWriteWatch:
             self._late_heals.watch_mismatch(*mismatch, item.generation_seconds)
         return True
 
+    async def _was_quiescent(self, item: UnequalCopies, stamp: int, positions: list[int]) -> bool:
+        """Return whether the log proves that no write overlaps `item`, from its generation on.
+
+        GET_OPERATIONS omits overwritten writes. `stamp` was acknowledged before the generation.
+        """
+        shard = self._layout.get_shard(item.address)
+        request = item.address, positions[shard], stamp
+        writes = await self._environment.judges.call(shard, GET_WRITES_SINCE, request)
+        return bool(writes) and all(
+            _has_ended(write, item) for write in writes if write.begin < item.end_position
+        )
+
     def _list_versions(self, item: UnequalCopies, content: int) -> list[int]:
         """Return the stamps of which a copy with `content` holds a whole sector."""
         if content > ZEROS:
@@ -290,6 +298,11 @@ def _is_overwritten(content: int, successors: list[int], writes: dict[int, Opera
         compute_order_proof([writes[content], writes[stamp]], [content, stamp])
         for stamp in successors
     )
+
+
+def _has_ended(write: Operation, item: UnequalCopies) -> bool:
+    position = _get_last_position(write)
+    return position is not None and position < item.generation_position
 
 
 def _get_last_position(write: Operation) -> int | None:

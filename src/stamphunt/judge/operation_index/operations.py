@@ -5,9 +5,15 @@ from functools import partial
 
 import numpy as np
 
-from stamphunt.judge.operation_index.assembly import assemble_operations, decode_stamp, list_entries
+from stamphunt.judge.operation_index.assembly import (
+    LogEntry,
+    assemble_operations,
+    decode_stamp,
+    list_entries,
+)
 from stamphunt.judge.operation_index.keys import PAGE_RECORDS
 from stamphunt.judge.operation_index.log_reader import LogReader, select_covering
+from stamphunt.judge.ordering.replay_entries import select_writes
 from stamphunt.judge.ordering.rows import select_rows
 from stamphunt.judge.results import UNFENCED_UNKNOWN, WRITE_OPEN, BlockStates
 from stamphunt.model.arrays import Int64Array, RecordArray
@@ -23,6 +29,7 @@ _EVIDENCE_PAGES_AFTER = 2
 _EVIDENCE_OPERATIONS = 24
 _EXPLANATION_PAGES = 24
 _EXPLANATION_OPERATIONS = 50
+_MAX_WRITE_PAGES = 512
 _RECORDS_PER_OPERATION = 8  # how many records are decoded for each operation that is returned
 
 
@@ -37,6 +44,37 @@ class OperationFinder:
         return await self._find_operations(
             address, stamps, log_position, _EVIDENCE_PAGES_BEFORE, _EVIDENCE_OPERATIONS
         )
+
+    async def find_writes_since(self, address: int, stamp: int) -> list[Operation]:
+        """Return the write of `stamp`, and each write with an outcome after its intent in the log.
+
+        Return none if a part of those records is lost, or they exceed _MAX_WRITE_PAGES.
+        """
+        reader, addresses = self._reader, np.array([address])
+        if not (stamp_pages := await reader.find_stamp_pages([stamp])):
+            return []
+        block_pages, has_later_pages = await reader.find_block_pages(
+            address, min(stamp_pages) * PAGE_RECORDS, 1, _MAX_WRITE_PAGES
+        )
+        if has_later_pages:
+            return []
+
+        def select_entries(entries: RecordArray) -> RecordArray:
+            return select_writes(_select_requests(addresses, entries))
+
+        pages = stamp_pages.union(block_pages)
+        selected = list_entries(await reader.read_entries(pages, select_entries))
+        # `pages` may lack the begin of a fenced write, or the cancellation of a planned one.
+        incomplete = {entry.operation for entry in selected} - {
+            key
+            for key, item in assemble_operations(selected, address).items()
+            if not _is_unsettled(item)
+        }
+        other_pages = await reader.find_stamp_pages(incomplete) - pages
+        selected += list_entries(await reader.read_entries(other_pages, select_entries))
+        operations = assemble_operations(sorted(selected), address)
+        operations = await self._apply_writer_ends(address, selected, operations)
+        return [] if reader.has_missed_records else list(operations.values())
 
     async def explain_block(
         self, layout: Layout, state: BlockStates, position: int, history_lost: bool
@@ -90,14 +128,23 @@ class OperationFinder:
             window["operation"][window["log_position"] == log_position].tolist()
         )
         kept = required.intersection(operations).union(nearest[:limit])
-        if unsettled := {key for key in kept if _is_unsettled(operations[key])}:
+        operations = {key: operations[key] for key in kept}
+        operations = await self._apply_writer_ends(address, selected, operations)
+        return sorted((operations[key] for key in kept), key=lambda item: item.begin)
+
+    async def _apply_writer_ends(
+        self, address: int, selected: list[LogEntry], operations: dict[int, Operation]
+    ) -> dict[int, Operation]:
+        """Assemble `selected` again with the closes and fences of unsettled `operations`."""
+        reader = self._reader
+        if unsettled := {key for key, item in operations.items() if _is_unsettled(item)}:
             writer_pages = await reader.find_writer_pages(
                 {operations[key].writer for key in unsettled},
                 min(entry.log_position for entry in selected if entry.operation in unsettled),
             )
             controls = list_entries(await reader.read_entries(writer_pages, _select_writer_ends))
             operations = assemble_operations(sorted([*selected, *controls]), address)
-        return sorted((operations[key] for key in kept), key=lambda item: item.begin)
+        return operations
 
 
 def _select_requests(addresses: Int64Array, entries: RecordArray) -> RecordArray:
