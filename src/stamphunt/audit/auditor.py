@@ -1,6 +1,7 @@
 """The coordinator's entry point to the audit."""
 
 import asyncio
+import math
 from collections.abc import Callable, Coroutine
 from typing import Any
 
@@ -68,6 +69,8 @@ class Auditor:
         self._is_durable = is_durable
         # Whether the metadata store, the journal or the judges do not answer.
         self.is_checker_unavailable: Callable[[], bool] = lambda: False
+        # Run seconds at which the calls of killed clients have timed out.
+        self.killed_call_deadline = -math.inf
         adapter = load_adapter(spec.scenario.target.adapter)
         self._environment = environment = AuditEnvironment(
             context=context,
@@ -78,6 +81,7 @@ class Auditor:
             reporter=Reporter(spec, collector, investigator, faults),
             client_reads=ClientReadTimes(faults, spec.layout.file_count),
             is_checker_unavailable=lambda: self.is_checker_unavailable(),
+            get_killed_call_deadline=lambda: self.killed_call_deadline,
             route_count=adapter.get_distinct_client_count(spec.scenario),
         )
         self._redundancy = RedundancyWatch(environment)

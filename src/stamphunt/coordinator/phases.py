@@ -106,6 +106,7 @@ _EVIDENCE_STEPS = {Step.DRAIN, Step.AUDIT, Step.PROBE, Step.AUDIT_PROBES}
 class StepProgress(NamedTuple):
     detail: str = ""  # what exactly the step is waiting for
     marker: Hashable = None  # each change restarts the step's timeout
+    wait_subject: str = ""  # shown in the progress line even while `marker` changes
 
 
 def get_outage_timeout(spec: RunSpec) -> float:
@@ -225,6 +226,8 @@ class PhaseMachine:
 
     def describe_wait(self, min_idle_seconds: float) -> str:
         """Return the progress line of a step that has been idle for `min_idle_seconds`."""
+        if self._progress.wait_subject:
+            return f"waiting for {self._progress.wait_subject}"
         if self.step is None or self._idle_seconds < min_idle_seconds:
             return ""
         return self._describe_step()

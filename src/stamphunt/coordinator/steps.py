@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import AsyncIterator, Coroutine
 from functools import partial
 from typing import Any
@@ -34,6 +35,7 @@ from stamphunt.targets.registry import list_store_services
 from stamphunt.transport.method import ConnectError, Method, RpcError
 from stamphunt.workload.prefill.control import run_prefill
 
+_LATE_WRITE_WAIT = "the end of late_write_window, and another audit"
 _POLL_INTERVAL_SECONDS = 0.02
 _MAX_LISTED_CAUSES = 5
 _SHUTDOWN_TIMEOUT_SECONDS = 60.0
@@ -122,8 +124,11 @@ class StepRunner:
             case Step.END_LOAD_FAULTS | Step.END_AUDIT_FAULTS:
                 await components.injector.wait_until_idle()
             case Step.DRAIN:
+                components.auditor.killed_call_deadline = math.inf  # unknown until CLOSE_WRITERS
                 return await self._load.drain_hosts()
             case Step.CLOSE_WRITERS:
+                await self._unfenced_writes.record_killed_writers()
+                await self._update_killed_call_deadline()
                 await components.monitor.stop_clients()
                 await components.reaper.settle_writers()
                 await self._unfenced_writes.record_close_times()
@@ -181,6 +186,7 @@ class StepRunner:
             case Activity.FINAL_AUDIT:
                 probed = self._probes.unaudited_addresses
                 is_settled = self._is_store_settled and not await probed.load_value()
+                await self._update_killed_call_deadline()
                 await components.auditor.run_final(is_settled)
                 self._audit_ended.set()
 
@@ -215,7 +221,8 @@ class StepRunner:
             case Step.JUDGE | Step.JUDGE_PROBES if self._audit_wait:
                 # The audit has its own deadline.
                 waiting_for = self._publisher.audit_progress.waiting_for
-                return StepProgress(waiting_for or self._audit_wait, timeline.get_time())
+                subject = _LATE_WRITE_WAIT if self._audit_wait == _LATE_WRITE_WAIT else ""
+                return StepProgress(waiting_for or self._audit_wait, timeline.get_time(), subject)
             case Step.JUDGE | Step.JUDGE_PROBES:
                 return StepProgress(marker=finding_count)
             case Step.PROBE:
@@ -242,6 +249,10 @@ class StepRunner:
                     await self._context.network.get_connection(ProcessKind.JUDGE.get_name(index))
                     break
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+    async def _update_killed_call_deadline(self) -> None:
+        deadline = await self._unfenced_writes.load_call_deadline()
+        self._components.auditor.killed_call_deadline = deadline
 
     async def _inject_faults(self, phase: RunPhase) -> None:
         state, timeline = self._machine.state, self._components.timeline
@@ -308,7 +319,7 @@ class StepRunner:
             read_seconds = self._machine.state.phase_begin_seconds.get("final_audit", read_seconds)
         await self._repeat_audit()
         if deadline > read_seconds and self._evidence.can_pass():
-            self._audit_wait = "the end of late_write_window, and another audit"
+            self._audit_wait = _LATE_WRITE_WAIT
             await components.auditor.restart_final_audit(writes.wait_for_deadline())
             self._audit_wait = ""
             self._evidence.record_audit()

@@ -11,6 +11,7 @@ from stamphunt.coordinator.components import Components
 from stamphunt.metadata.stored_value import StoredValue
 
 _KEY = "audit/writer_close_times"
+_CALL_DEADLINE_KEY = "audit/killed_call_deadline"
 
 
 class UnfencedWrites:
@@ -20,6 +21,22 @@ class UnfencedWrites:
         self._watchdog = components.watchdog
         # By writer: run seconds after its last call.
         self._close_times = StoredValue(components.context.metadata, _KEY, dict[int, float])
+        # Run seconds at which the calls of killed clients have timed out, or 0 without any.
+        self._call_deadline = StoredValue(components.context.metadata, _CALL_DEADLINE_KEY, float)
+        self._operation_timeout = components.context.spec.scenario.workload.operation_timeout
+        self._reaper = components.reaper
+
+    async def record_killed_writers(self) -> None:
+        """Call it before the drained clients stop, because those have no running call."""
+        if self._contract.confirms_fences:
+            return
+        writers = await self._reaper.list_killed_writers()
+        if writers and writers.difference(await self._close_times.load_value()):
+            await self._call_deadline.save_value(self._faults.get_time() + self._operation_timeout)
+
+    async def load_call_deadline(self) -> float:
+        """Return when the calls of killed clients have timed out, or -infinity without any."""
+        return await self._call_deadline.load_value() or -math.inf
 
     async def record_close_times(self) -> None:
         """Call it once all writers are closed. Only the first time of each writer counts."""
@@ -38,6 +55,7 @@ class UnfencedWrites:
         if not close_times or not (writers := close_times.keys() & await self._list_writers()):
             return -math.inf
         health, since_seconds = self._faults.health, max(close_times[item] for item in writers)
+        since_seconds = max(since_seconds, await self.load_call_deadline())
         if (deadline := health.get_late_write_deadline(None, (), since_seconds)) < math.inf:
             return deadline
         return health.compute_deadline(None, since_seconds, self._contract.late_write_window or 0.0)

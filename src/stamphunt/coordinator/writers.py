@@ -69,6 +69,12 @@ class WriterReaper:
                 writers & await self._get_unsettled_writers(), set(stopped_hosts)
             )
 
+    async def list_killed_writers(self) -> set[int]:
+        """Return the unsettled writers that are dead, or whose host is abandoned."""
+        writers, hosts = await self._get_unsettled_writers(), self._list_hosts()
+        lost = {item for item in writers if self._context.spec.get_writer_host(item) not in hosts}
+        return lost.union(await self._select_dead_writers(writers - lost))
+
     async def settle_writers(self) -> None:
         """Close every writer after the load, and fence those that the store confirms quickly.
 

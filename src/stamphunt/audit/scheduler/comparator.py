@@ -194,6 +194,7 @@ class Comparator:
             return -math.inf
         servers = tuple({server for item in locations for server in item.servers}) or None
         health, since_seconds = self._faults.health, undecided.quiescent_seconds
+        since_seconds = max(since_seconds, self._environment.get_killed_call_deadline())
         landed_seconds = health.get_late_write_deadline(servers, hosts, since_seconds)
         return self._environment.compute_window_end(servers, landed_seconds)
 

@@ -50,6 +50,7 @@ class AuditEnvironment:
     reporter: Reporter
     client_reads: ClientReadTimes
     is_checker_unavailable: Callable[[], bool]
+    get_killed_call_deadline: Callable[[], float]
     route_count: int  # the clients 0 to `route_count - 1` cover every host and mount
     recent_generations: deque[Generation] = field(  # a sample, the oldest first
         default_factory=lambda: deque(maxlen=_MAX_RECENT_GENERATIONS)
