@@ -14,13 +14,14 @@ refused with exit code 2. Inode numbers do not count on NFS, SMB and other types
 because equal disks give equal numbers. Writing a marker into a replica directory was rejected: the checker
 must not change a server's storage. Cost: one call per route and server.
 
-**Other addresses, and unnamed mounts.** Mounts of such a type through an address that no client uses still
-passed, and so did FUSE mounts without a source name. Now an equal inode number together with an equal change time
-is a match too, for any type, and all unnamed FUSE mounts count as one source. Cost: a remote view of a server's
-storage is refused if it cannot be told from the client's mount, such as the export of the copy whose attributes the
-store passes through. The tests use MooseFS mounts with these source names; no real NFS or SMB mount was tried.
+**Open.** An NFS or SMB mount of the store through an address that no client uses looks like one server's
+export, and is accepted. So is a FUSE mount without a source name or a subtype.
+`test_unnamed_mounts_and_mounts_through_other_addresses_are_refused` is expected to fail.
 
-**Limit.** A gateway with another source that gives files its own inode numbers or change times is accepted.
+**What failed.** A fix counted an equal inode number and change time as a match, and all unnamed FUSE mounts as one
+source. An independent tester (a model) showed that it refused a correct store whose servers' disks are read through
+FUSE views, if the views are unnamed or the store passes one copy's attributes through. It was undone. Requiring several
+directories to match is not safe either: equal disks give equal inode numbers, and change times have a coarse clock.
 
 **Test.** `test_mounts_that_are_listed_as_replica_directories_do_not_pass` and
 `test_one_mount_among_the_replica_directories_is_refused`, on a real volume, and `tests/targets/test_remote_files.py`.

@@ -20,6 +20,9 @@ def test_moosefs_mount_as_the_only_replica_directory_is_refused(request, tmp_pat
     assert "is a mount of the store" in result.stderr
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="such a mount looks like a view of a server's disk"
+)
 @pytest.mark.parametrize("source", ["/dev/fuse", "address{index}:/export"])
 def test_unnamed_mounts_and_mounts_through_other_addresses_are_refused(request, tmp_path, source):
     if not enter_store(request, "moosefs", SERVER_COUNT=3):

@@ -6,8 +6,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
-from stamphunt.targets.file_status import query_uncached_status
-
 _FSTAB_PATH = Path("/etc/fstab")
 _MOUNTINFO_PATH = Path("/proc/self/mountinfo")
 _LOCAL_TYPES = frozenset(
@@ -65,11 +63,10 @@ class MountEntry:
 
 
 class RemoteFile(NamedTuple):
-    """Names of a file that do not depend on the machine or the mount. Each may be empty."""
+    """Two names of a file that do not depend on the machine or the mount. Either may be empty."""
 
     location: str = ""  # the mount's type and source, and the path within the source
     inode: str = ""  # the mount's type and the inode number, for a store with several addresses
-    version: str = ""  # the inode number and the change time, for any type and address
 
     def is_same_file(self, other: "RemoteFile") -> bool:
         return any(
@@ -94,20 +91,17 @@ def is_mount_point(path: Path) -> bool:
 
 
 def identify_remote_file(path: Path) -> RemoteFile:
-    """A file on a local file system has no name. Raises OSError."""
+    """A file on a local file system has neither name. Raises OSError."""
     path, status = path.resolve(), path.stat()
     entry = find_mount_entry(status.st_dev)
     if entry is None or entry.is_local or os.major(status.st_dev):  # the last is a block device
         return RemoteFile()
     inode = "" if entry.store_type in _GENERIC_TYPES else f"{entry.store_type} {status.st_ino}"
-    current = query_uncached_status(str(path))
-    version = f"{current.inode} {current.ctime_ns}"
-    # All unnamed FUSE mounts have the source /dev/fuse, and nothing proves that two of them differ.
-    for parent in path.parents:
+    for parent in path.parents if entry.source != "/dev/fuse" else ():
         if root := _find_mount_root(parent):
             location = os.path.normpath(f"{entry.source}/{root}/{path.relative_to(parent)}")
-            return RemoteFile(f"{entry.type} {location}", inode, version)
-    return RemoteFile("", inode, version)
+            return RemoteFile(f"{entry.type} {location}", inode)
+    return RemoteFile(inode=inode)
 
 
 def _find_mount_root(path: Path) -> str | None:

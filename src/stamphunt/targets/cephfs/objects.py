@@ -4,6 +4,7 @@ The view reads BlueStore itself, without the other OSDs. The bytes may come from
 """
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import os
@@ -15,10 +16,15 @@ from pathlib import Path
 import numpy as np
 
 from stamphunt.model.arrays import ByteArray
-from stamphunt.targets.file_status import query_uncached_status
 from stamphunt.targets.protocol import ReplicaFile, ReplicaUnavailableError
 
 _OBJECT_KEY = re.compile(r"\d+\.[0-9a-f]+_head/all/#[^/]+#")
+_AT_STATX_FORCE_SYNC = 0x2000
+_STATX_SIZE = 0x200
+_STATX_BUFFER_SIZE = 256
+_STATX_SIZE_OFFSET = 40  # of `stx_size`
+
+_libc = ctypes.CDLL(None, use_errno=True)
 
 
 def format_object_key(pool_id: int, group: str, name_hash: int, namespace: str, name: str) -> str:
@@ -137,4 +143,7 @@ def _open_directory(path: Path) -> Iterator[int]:
 
 def _refresh_size(directory: int, path: str) -> int:
     """Ask the OSD for the size. The kernel caches it for a second, and ends reads there."""
-    return query_uncached_status(path, directory).size
+    buffer = ctypes.create_string_buffer(_STATX_BUFFER_SIZE)
+    if _libc.statx(directory, path.encode(), _AT_STATX_FORCE_SYNC, _STATX_SIZE, buffer):
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), path)
+    return ctypes.c_uint64.from_buffer(buffer, _STATX_SIZE_OFFSET).value
