@@ -16,12 +16,12 @@ pytestmark = [pytest.mark.slow, requires_etcd]
 
 async def test_etcd_backup_from_after_the_last_heartbeat_is_refused(tmp_path, monkeypatch):
     async def put_value(process_name, key):
-        changes = MachineChanges(tmp_path, 1, process_name)
+        changes = MachineChanges(tmp_path, "h1", process_name)
         client = EtcdStore(etcd.urls, "test/", tmp_path / "credentials", changes)
         await retry_until_available(lambda: client.put(key, b"2"))
 
     monkeypatch.setattr("stamphunt.metadata.machine_changes._MAX_SYNC_WAIT_SECONDS", None)
-    agent_changes = MachineChanges(tmp_path, 1, "agent-1")
+    agent_changes = MachineChanges(tmp_path, "h1", "agent-1")
     async with open_etcd(tmp_path) as (store, etcd):
         await asyncio.gather(*(put_value(f"judge-{index}", "heartbeat") for index in range(8)))
         etcd.save_backup()

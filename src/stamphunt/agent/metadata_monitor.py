@@ -85,7 +85,8 @@ class RollbackMonitor:
 
     def __init__(self, context: NodeContext) -> None:
         self._metadata = context.metadata
-        self._changes = MachineChanges(context.machine_directory, context.index, context.name)
+        machine_name = context.spec.machine_names[context.index]
+        self._changes = MachineChanges(context.machine_directory, machine_name, context.name)
         self.error = ""
 
     async def check_store(self) -> None:

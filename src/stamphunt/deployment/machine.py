@@ -48,7 +48,8 @@ class MachineRun:
         if self.cluster is None:
             metadata = RemoteStore(network, METADATA_PROCESS)
         else:
-            changes = MachineChanges(self.directory, self.index, name) if source_name else None
+            machine_name = self.spec.machine_names[self.index]
+            changes = MachineChanges(self.directory, machine_name, name) if source_name else None
             metadata = open_etcd(self.cluster, f"{self.spec.layout.run_id:016x}/", changes)
         return NodeContext(
             spec=self.spec,

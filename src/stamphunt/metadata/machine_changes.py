@@ -18,8 +18,8 @@ _MAX_SYNC_WAIT_SECONDS = 0.5  # a stalled disk must not block a failover
 
 
 class MachineChanges:
-    def __init__(self, machine_directory: Path, machine_index: int, process_name: str) -> None:
-        self.key = f"changes/{machine_index}"
+    def __init__(self, machine_directory: Path, machine_name: str, process_name: str) -> None:
+        self.key = f"changes/{machine_name}"  # a continuation may change the machine's index
         self._directory = machine_directory / CHANGE_VERSIONS_DIRECTORY
         self._own_file = VersionFile(self._directory / process_name)
         self._version = self._saved_version = 0
