@@ -19,13 +19,14 @@ windows of a store that does not use it.
 **Cost.** One etcd read per machine and second, also after the run, until it is cleaned or another one is announced.
 `faults.jsonl` has one more field.
 
-**Second fix.** If etcd was down together with the coordinator, every machine had a gap, and the 7 s were still excused. The agents
-of the store's and the clients' machines now also ping each other in a ring, twice a second. The exemption needs a gap of each
-kind. The ring alone would not do: it breaks whenever a run is stopped, or one machine is known to be down.
-`test_outage_of_etcd_during_a_coordinator_crash_excuses_no_reply` shows it, with the new token added to its reports.
+**Still open.** A gap does not prove an outage of the store. If etcd is down together with the coordinator, or the `run`
+machine stops and has a server or clients, the 7 s are still excused.
+`test_outage_of_etcd_during_a_coordinator_crash_excuses_no_reply` is expected to fail.
 
-**Limit.** The 7 s are still excused if the `run` machine stops and has a server or clients, because no process of stamphunt is
-left there. The same holds if a machine restarts, which is an outage at an unknown time.
+**A ring of pings was undone.** The agents of the store's and the clients' machines pinged each other, and the exemption also needed a
+gap in that ring. An independent tester (a model) cut the whole ring off from etcd and the store while `run` was killed, and got 17 false
+`missing_file`. More members would not be safe either, because a part of the store may be on a machine without an agent.
+`test_gap_of_the_only_machine_with_clients_and_scanners_counts` covers that case.
 
 **Tests.** `test_incomplete_listing_just_before_a_coordinator_crash_is_illegal` in tests/judge/files/test_file_log.py,
 and tests/coordinator/test_contact_gaps.py. tests/independent/test_unrecorded_outages.py and

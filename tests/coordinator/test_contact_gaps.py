@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from stamphunt.agent import metadata_monitor
-from stamphunt.agent.protocol import PING, Crash
+from stamphunt.agent.protocol import Crash
 from stamphunt.faults.timeline import Timeline
 from stamphunt.judge.files.entries import TimeSpan
 from stamphunt.judge.files.fault_scope import compute_fault_spans, has_outage
@@ -15,11 +15,8 @@ from tests.coordinator.test_monitor import Machines
 from tests.support.simulation.loop import SimulatedLoop
 
 
-def is_crash_excused(directory, tokens, machine_indexes=(), peer_tokens=None):
-    """`tokens` has each machine's contact token after the crash, or None if it does not answer.
-
-    By default, a machine has lost its peer together with etcd.
-    """
+def is_crash_excused(directory, tokens, machine_indexes=()):
+    """`tokens` has each machine's contact token after the crash, or None if it does not answer."""
 
     async def crash_coordinator():
         machines = Machines(directory, script_shard_count=1)
@@ -31,8 +28,7 @@ def is_crash_excused(directory, tokens, machine_indexes=(), peer_tokens=None):
             if token is None:
                 machines.fabric.blocked_links.add((f"agent-{index}", "coordinator-0"))
             else:
-                peer_token = (peer_tokens or tokens)[index]
-                machines.change_report(index, contact_token=token, peer_token=peer_token)
+                machines.change_report(index, contact_token=token)
         start = asyncio.create_task(machines.start_coordinator())
         await asyncio.sleep(10)
         start.cancel()  # as at the timeout of the step CONTACT_MACHINES
@@ -66,37 +62,13 @@ def test_gap_counts_only_on_a_machine_of_the_store_or_its_clients(tmp_path, role
     assert is_crash_excused(tmp_path, ["0", "0", "1"], machine_indexes) == expected
 
 
+def test_gap_of_the_only_machine_with_clients_and_scanners_counts(tmp_path):
+    assert is_crash_excused(tmp_path, ["0", "0", "1"], {"server": [2, 2, 2], "client": [2, 2, 2]})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing watched the machines")
 def test_outage_of_etcd_during_a_coordinator_crash_excuses_no_reply(tmp_path):
-    assert not is_crash_excused(tmp_path, ["1", "1", "1"], peer_tokens=["0", "0", "0"])
-
-
-@pytest.mark.parametrize("peer_token", ["1", ""])
-@pytest.mark.parametrize(("token", "expected"), [("0", False), ("1", True)])
-def test_gap_in_the_ring_counts_only_with_a_gap_in_the_contact_with_etcd(
-    tmp_path, peer_token, token, expected
-):
-    peer_tokens = ["0", peer_token, "0"]
-    assert is_crash_excused(tmp_path, ["0", "0", token], peer_tokens=peer_tokens) == expected
-
-
-def test_peer_token_changes_only_where_the_ring_is_cut(tmp_path, monkeypatch):
-    async def list_changed_tokens():
-        clock = SimpleNamespace(monotonic=asyncio.get_running_loop().time)
-        monkeypatch.setattr(metadata_monitor, "time", clock)
-        machines, tasks = Machines(tmp_path), []
-        monitors = [metadata_monitor.PeerMonitor() for _ in range(3)]
-        for index, monitor in enumerate(monitors):
-            context = machines._create_context("agent", index)
-            context.network.register(PING, lambda *_: None)
-            tasks.append(asyncio.create_task(monitor.run(context)))
-        tokens = [monitor.get_contact_token() for monitor in monitors]
-        machines.fabric.blocked_links.add(("agent-2", "agent-0"))
-        await asyncio.sleep(3)
-        machines.fabric.blocked_links.clear()
-        await asyncio.sleep(10)
-        return [monitor.get_contact_token() not in (*tokens, "") for monitor in monitors]
-
-    assert SimulatedLoop().run_until_complete(list_changed_tokens()) == [False, False, True]
+    assert not is_crash_excused(tmp_path, ["1", "1", "1"])
 
 
 def test_contact_token_changes_with_a_gap_that_another_process_has_counted(monkeypatch):

@@ -30,9 +30,7 @@ class Machines:
         self._directory = directory
         self.fabric = Fabric(random.Random(1))
         self.reports = [
-            AgentReport(
-                "first", {}, "", machine_incarnation="boot", contact_token="0", peer_token="0"
-            )
+            AgentReport("first", {}, "", machine_incarnation="boot", contact_token="0")
             for _ in range(3)
         ]
         self._metadata = MemoryStore()

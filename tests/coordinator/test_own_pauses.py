@@ -41,7 +41,7 @@ def test_only_the_lease_after_a_long_pause_on_a_cluster_counts_as_an_outage(
         timeline._clock_origin -= pause_seconds
         await asyncio.sleep(5)
         task.cancel()
-        for event_id in gaps.apply_poll(0, has_gap, has_gap):
+        for event_id in gaps.apply_poll(0, has_gap):
             await timeline.save_event(event_id)
         await (successor := Timeline(context)).load()
         return compute_fault_spans(spec, successor.get_events, 3.5)

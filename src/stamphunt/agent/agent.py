@@ -7,12 +7,7 @@ from functools import cache
 from typing import Any
 
 from stamphunt.agent import protocol
-from stamphunt.agent.metadata_monitor import (
-    MetadataMonitor,
-    OutageCounter,
-    PeerMonitor,
-    RollbackMonitor,
-)
+from stamphunt.agent.metadata_monitor import MetadataMonitor, OutageCounter, RollbackMonitor
 from stamphunt.agent.processes import Process
 from stamphunt.agent.reporter import AgentReporter
 from stamphunt.agent.spawner import Spawner
@@ -51,7 +46,6 @@ async def serve_machine(
     metadata_monitor = MetadataMonitor(context.metadata)
     contact_monitor = MetadataMonitor(context.metadata)
     rollback_monitor = RollbackMonitor(context)
-    peer_monitor = PeerMonitor()
     reports_contact = is_cluster and bool(context.spec.layout.script_shard_count)
     stall_monitor = StallMonitor(context.spec.contract.heal_window)
     _register_handlers(
@@ -64,7 +58,6 @@ async def serve_machine(
         executor.get_late_exits,
         (node_outages or contact_monitor).get_contact_token if reports_contact else str,
         lambda: rollback_monitor.error,
-        peer_monitor.get_contact_token,
     )
 
     async def run_processes() -> None:
@@ -85,7 +78,6 @@ async def serve_machine(
         )
         probing = [contact_monitor.run()] if reports_contact and not node_outages else []
         probing += [rollback_monitor.run()] if is_cluster else []
-        probing += [peer_monitor.run(context)] if reports_contact else []
         await asyncio.gather(supervisor.start(processes), monitoring, *probing)
 
     stop_requested = asyncio.Event()
@@ -120,7 +112,6 @@ def _register_handlers(
     get_late_exits: Callable[[], dict[Node, LateExits]] = dict,
     get_contact_token: Callable[[], str] = str,
     get_metadata_error: Callable[[], str] = str,
-    get_peer_token: Callable[[], str] = str,
 ) -> None:
     incarnation = secrets.token_hex(8)
     adapter = load_adapter(context.spec.scenario.target.adapter)
@@ -143,12 +134,10 @@ def _register_handlers(
             machine_incarnation,
             get_contact_token(),
             get_metadata_error(),
-            get_peer_token(),
         )
 
     AgentReporter(context, create_report)
     register = context.network.register
-    register(protocol.PING, lambda *_: None)
     register(protocol.GET_CPU_USAGE, lambda *_: supervisor.get_cpu_usage())
     register(protocol.SELECT_DEAD_WRITERS, lambda ids, _: supervisor.select_dead_writers(ids))
     register(protocol.STOP_CLIENTS, lambda *_: supervisor.retire(client_names))

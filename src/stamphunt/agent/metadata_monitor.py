@@ -1,6 +1,6 @@
-"""Detects outages of etcd, and of one other machine, as one machine sees them.
+"""Detects outages of etcd as one machine sees them.
 
-A store that stamphunt runs keeps its membership in etcd, and cannot heal without it. An outage is
+A store that stamphunt runs keeps its membership there, and cannot heal without it. An outage is
 therefore a fault of the machine's servers, and their heal window starts only after it.
 With any store, it may also be an outage of the machine: see `coordinator/contact_gaps.py`.
 """
@@ -11,15 +11,12 @@ import math
 import mmap
 import secrets
 import time
-from collections.abc import Awaitable, Callable
 
-from stamphunt.agent.protocol import PING, Crash
+from stamphunt.agent.protocol import Crash
 from stamphunt.metadata.machine_changes import MachineChanges
 from stamphunt.metadata.store import MetadataStore, MetadataUnavailableError
 from stamphunt.metadata.version_file import MetadataDamagedError
-from stamphunt.model.process_names import ProcessKind
 from stamphunt.runtime.context import NodeContext
-from stamphunt.transport.method import RpcError
 
 _INTERVAL_SECONDS = 0.5
 _MAX_SILENCE_SECONDS = 2.0
@@ -27,7 +24,7 @@ _ROLLBACK_CHECK_INTERVAL_SECONDS = 5.0
 
 
 class OutageCounter:
-    """Counts the gaps between answers. Forked processes see its later changes."""
+    """Counts the gaps between etcd's answers. Forked processes see its later changes."""
 
     def __init__(self) -> None:
         self._incarnation = secrets.token_hex(8)
@@ -48,14 +45,6 @@ class OutageCounter:
         """Return `AgentReport.contact_token`."""
         return "" if self._is_silent() else f"{self._incarnation}-{self._state[1]:.0f}"
 
-    async def _repeat_request(self, send_request: Callable[[], Awaitable[object]]) -> None:
-        self.record_answer()  # an outage counts from here
-        while True:
-            with contextlib.suppress(MetadataUnavailableError, RpcError):
-                await send_request()
-                self.record_answer()
-            await asyncio.sleep(_INTERVAL_SECONDS)
-
     def _is_silent(self) -> bool:
         return time.monotonic() - self._state[0] > _MAX_SILENCE_SECONDS
 
@@ -66,18 +55,12 @@ class MetadataMonitor(OutageCounter):
         self._metadata = metadata
 
     async def run(self) -> None:
-        await self._repeat_request(lambda: self._metadata.get("ping"))
-
-
-class PeerMonitor(OutageCounter):
-    """Any outage or partition among the ring's machines breaks one of its links."""
-
-    async def run(self, context: NodeContext) -> None:
-        if context.index in (ring := context.spec.list_ring_machines()):
-            name = ProcessKind.AGENT.get_name(ring[(ring.index(context.index) + 1) % len(ring)])
-            await self._repeat_request(
-                lambda: context.network.call(name, PING, None, _MAX_SILENCE_SECONDS)
-            )
+        self.record_answer()  # an outage counts from here
+        while True:
+            with contextlib.suppress(MetadataUnavailableError):
+                await self._metadata.get("ping")
+                self.record_answer()
+            await asyncio.sleep(_INTERVAL_SECONDS)
 
 
 class RollbackMonitor:

@@ -37,7 +37,6 @@ class AgentReport(Struct):
     # cluster runs scripted files.
     contact_token: str = ""
     metadata_error: str = ""  # set if etcd has lost a change of this machine
-    peer_token: str = ""  # like `contact_token`, for the contact that `PeerMonitor` watches
 
 
 class CpuUsage(Struct):
@@ -54,7 +53,6 @@ class FaultRequest(Struct):
 GET_REPORT: Method[None, AgentReport] = Method("agent.get_report", None, AgentReport)
 # From an agent, without a reply: its machine index, and whether its last report is still current.
 HEARTBEAT: Method[tuple[int, bool], None] = Method("agent.heartbeat", tuple[int, bool], None)
-PING: Method[None, None] = Method("agent.ping", None, None)
 GET_CPU_USAGE: Method[None, CpuUsage] = Method("agent.get_cpu_usage", None, CpuUsage)
 SELECT_DEAD_WRITERS: Method[list[int], list[int]] = Method(
     "agent.select_dead_writers", list[int], list[int]

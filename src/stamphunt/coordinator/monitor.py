@@ -51,7 +51,6 @@ class _MachineState(Struct):
     machine_incarnation: str = ""
     crash_counts: dict[str, int] = {}  # by process name
     contact_token: str = ""
-    peer_token: str = ""
 
 
 class _MachinePoll(Struct):
@@ -225,8 +224,8 @@ class MachineMonitor:
         self._heartbeat_times.move_to_end(index)
         if not is_report_current:
             self._is_fetch_due[index].set()
-        elif index in self._reports:
-            self._contact_gaps.record_contact(index, self._reports[index])
+        elif index in self._reports and self._reports[index].contact_token:
+            self._contact_gaps.record_contact(index)
 
     async def _detect_silence(self) -> NoReturn:
         times = self._heartbeat_times
@@ -290,7 +289,7 @@ class MachineMonitor:
                 if self.is_starting or index not in self.errors:
                     self.errors[index] = str(error)
                 nodes = set() if self.is_starting else self._nodes[index]
-                event_ids = self._check_contact(index, state, "", "") if nodes else []
+                event_ids = self._check_contact(index, state, "") if nodes else []
                 event_ids += self._begin_events("unreachable", nodes)
                 outage_ids = self._list_server_events(nodes)
                 polls.put_nowait(_MachinePoll(event_ids, state, fetch, False, outage_ids))
@@ -300,23 +299,17 @@ class MachineMonitor:
                     machine_name = self._context.spec.machine_names[index]
                     raise ConfigurationError(f"machine {machine_name}: {report.metadata_error}")
                 outage_seconds = self._measure_outage(index, contact_time, request_time)
-                event_ids = self._check_contact(
-                    index, state, report.contact_token, report.peer_token
-                )
+                event_ids = self._check_contact(index, state, report.contact_token)
                 self._handle_heartbeat(index, is_report_current=True)
                 self._answering_machines.add(index)
                 if index in self._saved_machines:
                     self.errors.pop(index, None)
                 restarted = self._select_restarted_nodes(index, state, report)
                 event_ids += self._apply_report(index, state, report, restarted, outage_seconds)
-                event_ids += self._contact_gaps.apply_poll(index)  # for new events
+                event_ids += self._contact_gaps.apply_poll(index, has_gap=False)  # for new events
                 counts = {name: crash.count for name, crash in report.crashes.items()}
                 state = _MachineState(
-                    report.incarnation,
-                    report.machine_incarnation,
-                    counts,
-                    report.contact_token,
-                    report.peer_token,
+                    report.incarnation, report.machine_incarnation, counts, report.contact_token
                 )
                 outage_ids = self._list_server_events(restarted)
                 polls.put_nowait(_MachinePoll(event_ids, state, fetch, True, outage_ids))
@@ -340,16 +333,13 @@ class MachineMonitor:
                 event_ids.append(event.id)
         return event_ids
 
-    def _check_contact(
-        self, index: int, previous: _MachineState, token: str, peer_token: str
-    ) -> list[str]:
+    def _check_contact(self, index: int, previous: _MachineState, token: str) -> list[str]:
         """Return the IDs of the changed events. An `unreachable` machine has no hidden outage."""
         open_ids = (self._open_events.get(node, "") for node in self._nodes[index])
         events = map(self._timeline.get_event, open_ids)
         is_recorded = all(event and event.action == "unreachable" for event in events)
         has_contact = previous.incarnation is None or token == previous.contact_token != ""
-        has_peer_gap = not peer_token or peer_token != previous.peer_token
-        return self._contact_gaps.apply_poll(index, not (has_contact or is_recorded), has_peer_gap)
+        return self._contact_gaps.apply_poll(index, not (has_contact or is_recorded))
 
     def _apply_report(
         self,

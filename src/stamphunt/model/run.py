@@ -86,11 +86,6 @@ class RunSpec(Struct, frozen=True, kw_only=True):
         """Return the machines with a server or a metadata node of the store."""
         return {*self.machine_indexes["server"], *select_metadata_machines(self.machine_indexes)}
 
-    def list_ring_machines(self) -> list[int]:
-        """Return the machines that may have a store node or a client. Each pings the next."""
-        roles: tuple[Role, ...] = "server", "metadata", "client"
-        return sorted({index for role in roles for index in self.machine_indexes.get(role, ())})
-
     def get_agent_name(self, role: Role, index: int) -> str:
         return ProcessKind.AGENT.get_name(self.machine_indexes[role][index])
 
