@@ -23,7 +23,7 @@ def test_run_continues_with_reordered_machines(tmp_path):
             first.start_scenario(SETTINGS, *arguments).wait_for_verdict("pass")
         machines.launcher.send_signal(signal.SIGINT)
         machines.launcher.wait()
-        machines.settings["machines"].reverse()
+        machines.settings["machines"].sort(key=lambda machine: "checker" in machine["roles"])
         machines.cluster_file.write_text(format_scenario(machines.settings))
         machines.start_nodes()
         with Run(second_directory, machines.hub_prefix) as second:
