@@ -14,7 +14,6 @@ pytestmark = [pytest.mark.slow, requires_etcd]
 SETTINGS = {"duration": "3s", "contract": {"heal_window": "3s"}}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`changes/` is keyed by the index")
 def test_run_continues_with_reordered_machines(tmp_path):
     (second_directory := tmp_path / "second").mkdir()
     with Machines(tmp_path) as machines:
