@@ -17,7 +17,8 @@ A late confirmation needs two more rules. The deadline of a new copy is kept for
 earlier read. A record from before a `late_heal` is no recurrence: a first version counted one heal twice.
 
 An independent tester (a model) found two false findings in the first version, both from a move away and back during the outage. So a judge's
-read counts only if the coordinator knew its location before. After failed queries, an `ExtentTarget` gets a finding only for an older stamp,
+read counts only if the coordinator knew its location before. If any query of the coordinator has failed since the read (counting only the comparison's own queries
+still failed 4 of 6 real runs, against 0 of 6), an `ExtentTarget` gets a finding only for an older stamp,
 unless the extent is on all servers, because the versions of MooseFS and GlusterFS can miss such a move. See
 tests/independent/test_returning_copies.py. The case of `test_deadline_is_enforced_during_a_placement_outage` with zeros on a chunk is expected to fail.
 

@@ -1,9 +1,11 @@
 """A copy of a correct store moves away and back during an outage, in a run on virtual time."""
 
+import asyncio
 from functools import partial
 
 import pytest
 
+from stamphunt.audit.scheduler.comparator import Comparator
 from tests.independent.test_temporary_replica_states import SparseLoadCase
 from tests.support.simulation.whole_run.cases import (
     DATA_SERVERS,
@@ -84,4 +86,21 @@ def test_copy_that_returns_during_a_pause_of_the_coordinator_has_a_heal_window(i
 def test_copy_that_returns_during_a_placement_outage_is_no_finding(outage_seconds):
     variant = partial(replace_moves, return_copy_with_same_version)
     report = run_with_moves(variant, StoreBehavior("chunks"), outage_seconds)
+    assert report.outcome == "pass", report
+
+
+def delay_confirmations():
+    """As after a slow comparison, the first query after the read follows the outage."""
+    replace_moves(return_copy_with_same_version)
+    report_replicas = Comparator._report_replicas
+
+    async def report_later(comparator, extent_map, found, is_wrong, *arguments):
+        await asyncio.sleep(4.0 * is_wrong.any())
+        return await report_replicas(comparator, extent_map, found, is_wrong, *arguments)
+
+    Comparator._report_replicas = report_later
+
+
+def test_comparison_that_outlasts_a_placement_outage_allows_for_a_returning_copy():
+    report = run_with_moves(delay_confirmations, StoreBehavior("chunks"), 4.0)
     assert report.outcome == "pass", report

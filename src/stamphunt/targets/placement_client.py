@@ -1,6 +1,7 @@
 """Asks the store where its data is, through any client host. No answer comes from a cache."""
 
 import asyncio
+import math
 import secrets
 from collections.abc import Iterable, Sequence
 from typing import TypeVar
@@ -49,6 +50,11 @@ class PlacementClient:
         self._encoded_table = b""
         self._query_table_once = SharedCall(self._query_table)
         self.registry = ServerRegistry(context)  # has every server of the results so far
+        self._failure_time = -math.inf  # of the event loop
+
+    def has_failed_within(self, seconds: float) -> bool:
+        """Return whether a query of this process has failed in the last `seconds`."""
+        return asyncio.get_running_loop().time() - self._failure_time <= seconds
 
     async def get_extent_blocks(self) -> int:
         """Return the extent length of an ExtentTarget, or 0 for an adapter that has a table."""
@@ -121,4 +127,5 @@ class PlacementClient:
                 problem = f"no result on client host {host} within {timeout:g} s"
                 self._query_timeout = min(2 * timeout, _MAX_QUERY_TIMEOUT_SECONDS)
             self._host = (host + 1) % self._host_count
+        self._failure_time = asyncio.get_running_loop().time()
         raise PlacementUnavailableError(f"the placement query failed: {problem}")

@@ -40,7 +40,7 @@ from stamphunt.model.content import MISSING, UNREADABLE, ZEROS
 from stamphunt.model.health import Indexes
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.runtime.exemptions import count_exemption
-from stamphunt.targets.placement_client import PlacementUnavailableError
+from stamphunt.targets.placement_client import PlacementClient, PlacementUnavailableError
 from stamphunt.transport.method import RpcError
 
 _RELEASE_TIMEOUT_SECONDS = 3.0
@@ -91,7 +91,6 @@ class Comparator:
     ) -> None:
         """A wrong copy waits for at most `placement_timeout` for a successful placement query."""
         self._placement_timeout = placement_timeout
-        self._query_retry_count = 0
         self._environment = environment
         self._faults = environment.faults
         self._reporter = environment.reporter
@@ -365,7 +364,6 @@ class Comparator:
             is_void[has_wrong] = await self._select_possibly_moved(
                 extent_map, previous, found, is_wrong[:, has_wrong]
             )
-        retry_count = self._query_retry_count
         current, is_valid = await self._confirm_deadlines(
             previous, generation_seconds, start_seconds
         )
@@ -383,7 +381,9 @@ class Comparator:
             is_proven[:, has_wrong] |= is_stale & (np.array(has_stayed).T & is_valid)[:, indexes]
         is_proven[:, has_wrong] &= self._select_arrived(extent_map, start_seconds)[:, indexes]
         locator = self._environment.locator
-        if self._query_retry_count > retry_count and not locator.has_table:
+        client = self._environment.context.get_singleton(PlacementClient)
+        read_age = self._faults.get_time() - start_seconds
+        if not locator.has_table and client.has_failed_within(read_age):
             # An extent's version can miss a move away and back, which leaves no older stamp.
             may_move = previous.count_copies() < len(locator.registry.get_names())
             is_proven[:, has_wrong] &= (found.contents > ZEROS) | ~may_move[indexes]
@@ -453,7 +453,6 @@ class Comparator:
             except PlacementUnavailableError:
                 if self._faults.get_time() >= deadline or locator.geometry != extent_group.geometry:
                     raise
-            self._query_retry_count += 1
             await asyncio.sleep(_PLACEMENT_RETRY_SECONDS)
 
     def _select_arrived(self, extent_map: ExtentMap, start_seconds: float) -> BoolArray:
