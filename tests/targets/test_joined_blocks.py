@@ -126,3 +126,24 @@ async def test_probe_gets_the_piece_that_it_does_not_expect(expected_sequence, e
 async def test_version_of_a_piece_that_is_read_again_is_judged(first, expected):
     batch = await submit_read(SplittingClient(700, [first, NEW, NEW]))
     assert (batch.buffer.tobytes(), batch.further_contents) == (NEW, expected)
+
+
+FLIPPED = NEW[:100] + bytes([NEW[100] ^ 1]) + NEW[101:]
+
+
+@pytest.mark.parametrize(
+    ("content", "expected"),
+    [
+        pytest.param(NEW, None, id="valid"),
+        pytest.param(FLIPPED, FLIPPED, id="flipped_bit"),
+        pytest.param(b"x" * 700, (b"x" * 700).ljust(len(NEW), b"\0"), id="wrong_header"),
+        pytest.param(NEW[:301] + OLD[301:], NEW[:301] + OLD[301:], id="mix"),
+        pytest.param(NEW[:691] + OLD[691:], None, id="mix_in_the_tail"),
+    ],
+)
+async def test_invalid_piece_before_a_failed_call_is_padded(content, expected):
+    def generate_contents():
+        yield content
+        raise OSError("the repeated read fails")
+
+    assert await read_block(SplittingClient(700, generate_contents())) == expected

@@ -1,5 +1,6 @@
 """Identifies the version of a part of a block."""
 
+import contextlib
 import itertools
 
 from stamphunt.model.content import SECTOR_SIZE, ZEROS
@@ -10,6 +11,7 @@ from stamphunt.stamp.kernels import HEADER_WORDS, decode_payload_stamp
 _WORD_SIZE = 8
 _STAMP_OFFSET = (HEADER_WORDS - 1) * _WORD_SIZE
 _MIN_ZERO_COUNT = 2 * _WORD_SIZE  # a written version can have fewer zeros in a row
+_TAIL_SIZE = 2 * HEADER_WORDS * _WORD_SIZE  # so that it has whole payload words at any offset
 
 
 class CorruptPieceError(Exception):
@@ -50,3 +52,23 @@ def identify_pieces(
         for start, end in itertools.pairwise([0, *ends])
         if (content := identify_piece(layout, address, start, data[start:end])) is not None
     ]
+
+
+def pad_invalid_piece(layout: Layout, address: int, piece: bytes) -> bytes | None:
+    """Return a block that starts with `piece`, and is a legal mix if `piece` is part of one.
+
+    Return None if `piece` has one version, or if the padding could cause a false finding.
+    """
+    with contextlib.suppress(CorruptPieceError):
+        identify_piece(layout, address, 0, piece)
+        return None
+    with contextlib.suppress(CorruptPieceError):
+        start = max(len(piece) - _TAIL_SIZE, 0)
+        if (content := identify_piece(layout, address, start, piece[start:])) is not None:
+            return piece + generate_block(layout, address, content)[len(piece) :]
+    template = generate_block(layout, address, 1)
+    has_wrong_header = any(
+        offset % SECTOR_SIZE < _STAMP_OFFSET and value not in (0, template[offset])
+        for offset, value in enumerate(piece)
+    )
+    return piece.ljust(layout.block_size, b"\0") if has_wrong_header else None

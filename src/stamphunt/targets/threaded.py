@@ -195,9 +195,11 @@ class ThreadedSession:
                 if self._resolve_joined_block(request, path, block, block_data, joints[block]):
                     completed_at = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
             for block, piece in first_pieces.items():
+                block_data = data[block * block_size : (block + 1) * block_size]
                 if block < position // block_size:
-                    block_data = data[block * block_size : (block + 1) * block_size]
                     self._restore_first_piece(request, block, block_data, piece)
+                elif byte_count:  # a later call has failed; the end of the file is reported below
+                    self._restore_invalid_piece(request, block, block_data, piece)
             if isinstance(times := request.on_complete, TimedCompletion):
                 times.issued_at[index], times.completed_at[index] = issued_at, completed_at
         if byte_count == 0 and not batch.is_write[index]:
@@ -219,6 +221,18 @@ class ThreadedSession:
                 batch.further_contents.setdefault(index, {}).setdefault(address, content)
         except CorruptPieceError:
             data[: len(piece)] = piece
+
+    def _restore_invalid_piece(
+        self, request: _QueuedCall, block_index: int, data: memoryview, piece: bytes
+    ) -> None:
+        """Have the invalid bytes of `piece` judged although no call has completed its block."""
+        from stamphunt.stamp.pieces import pad_invalid_piece
+
+        batch, index = request.batch, request.request_index
+        address = batch.addresses.item(index) + block_index
+        if padded := pad_invalid_piece(self._layout, address, piece):
+            data[:] = padded
+            batch.statuses[batch.offsets.item(index) + block_index] = BlockStatus.OK
 
     def _resolve_joined_block(
         self, request: _QueuedCall, path: str, block_index: int, data: memoryview, joints: list[int]
