@@ -4,7 +4,6 @@ from functools import partial
 
 import pytest
 
-from tests.coordinator.test_simulated_known_limits import mark_open_defect
 from tests.independent.test_temporary_replica_states import SparseLoadCase
 from tests.support.simulation.whole_run.cases import (
     DATA_SERVERS,
@@ -19,8 +18,6 @@ from tests.support.simulation.whole_run.trees import NameTree
 pytestmark = pytest.mark.slow
 
 MOVE_SECONDS = 3.0
-UNSEEN_ARRIVAL = mark_open_defect("a new version on the same servers gets no heal window")
-UNCHANGED_VERSION = mark_open_defect("a read is confirmed by a query after the copy has returned")
 
 
 def run_with_moves(variant, behavior, outage_seconds=0.0, faults=()):
@@ -74,7 +71,7 @@ def return_copy_with_same_version(store, group):
     store.call_later(3 * HEAL_WINDOW, move_copy, other_server, server)
 
 
-@pytest.mark.parametrize("is_paused", [False, pytest.param(True, marks=UNSEEN_ARRIVAL)])
+@pytest.mark.parametrize("is_paused", [False, True])
 def test_copy_that_returns_during_a_pause_of_the_coordinator_has_a_heal_window(is_paused):
     pause = TimedFault("load", MOVE_SECONDS - 0.05, "pause", "coordinator-0", seconds=3.0)
     behavior = StoreBehavior("chunks", lag_seconds=0.8 * HEAL_WINDOW)
@@ -83,7 +80,7 @@ def test_copy_that_returns_during_a_pause_of_the_coordinator_has_a_heal_window(i
     assert report.outcome == "pass", report
 
 
-@pytest.mark.parametrize("outage_seconds", [0.0, pytest.param(4.0, marks=UNCHANGED_VERSION)])
+@pytest.mark.parametrize("outage_seconds", [0.0, 4.0])
 def test_copy_that_returns_during_a_placement_outage_is_no_finding(outage_seconds):
     variant = partial(replace_moves, return_copy_with_same_version)
     report = run_with_moves(variant, StoreBehavior("chunks"), outage_seconds)
