@@ -16,3 +16,6 @@ the `RunSpec` in etcd together with the announcement.
 **Cost.** Each process of a cluster encodes the `RunSpec` twice at its start.
 
 **Test.** `test_verify_does_not_use_the_mounts_of_a_killed_continuation`.
+
+**Cost of the checksum.** An independent tester (a model) found that a datetime with a UTC offset in `[target]` changed it on the way to the
+nodes, which would then have rejected every connection. The spec is now announced as run.json has it. See tests/deployment/test_announcement.py.

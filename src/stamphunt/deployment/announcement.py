@@ -16,7 +16,7 @@ from xxhash import xxh3_64_hexdigest
 
 from stamphunt.agent.protocol import STATUS_KEY
 from stamphunt.deployment.cluster_file import Cluster
-from stamphunt.deployment.machine import compute_spec_checksum, open_etcd
+from stamphunt.deployment.machine import compute_spec_checksum, normalize_spec, open_etcd
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.store import MetadataUnavailableError
 from stamphunt.model.errors import ConfigurationError
@@ -87,7 +87,7 @@ class Announcer:
 
     def announce_run(self, spec: RunSpec, is_running: bool, is_verify: bool = False) -> None:
         run_id = spec.layout.run_id
-        self._put_value(f"{run_id:016x}/spec", spec)
+        self._put_value(f"{run_id:016x}/spec", normalize_spec(spec))
         checksum = compute_spec_checksum(spec)
         announcement = Announcement(run_id, is_running, is_verify, spec_checksum=checksum)
         self._put_value(_KEY, announcement)
@@ -98,7 +98,7 @@ class Announcer:
         run_id, previous = spec.layout.run_id, self.read_announcement()
         previous_spec = self._retry_request(lambda: self._store.get(f"{run_id:016x}/spec"))
         self._retry_request(lambda: self._store.delete_prefix(f"{run_id:016x}/cleaning/"))
-        self._put_value(f"{run_id:016x}/spec", spec)
+        self._put_value(f"{run_id:016x}/spec", normalize_spec(spec))
         request_id = 1 + secrets.randbits(62)
         if is_fault_check:
             self._put_value(_KEY, Announcement(run_id, False, fault_check_id=request_id))

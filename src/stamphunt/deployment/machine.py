@@ -63,10 +63,13 @@ class MachineRun:
         )
 
 
+def normalize_spec(spec: RunSpec) -> RunSpec:
+    """Return `spec` as run.json has it: an int in a float field is a float, a datetime a string."""
+    return json.decode(json.encode(spec), type=RunSpec)
+
+
 def compute_spec_checksum(spec: RunSpec) -> int:
-    """Decode `spec` first, which converts an int in a float field as on the other machines."""
-    decoded = json.decode(json.encode(spec), type=RunSpec)
-    return xxh3_64_intdigest(json.encode(decoded, order="sorted"))
+    return xxh3_64_intdigest(json.encode(normalize_spec(spec), order="sorted"))
 
 
 def open_etcd(
