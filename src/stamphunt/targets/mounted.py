@@ -1,5 +1,6 @@
 """The client side of every store that is mounted as a file system."""
 
+import asyncio
 import contextlib
 import errno
 import itertools
@@ -10,7 +11,7 @@ import secrets
 import shutil
 from abc import abstractmethod
 from collections.abc import Iterator, Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -50,6 +51,7 @@ from stamphunt.targets.threaded import ThreadedSession, WriteRefusedError, run_i
 logger = logging.getLogger(__name__)
 
 _MOUNT_POINT_FILE = "replica-mount-point"  # in the directory of a server's node
+_QUERY_MOUNT_TIMEOUT_SECONDS = 2.0
 
 # Absolute, because the machines of a run do not share a working directory.
 AbsolutePath = Annotated[str, Meta(pattern="^/")]
@@ -64,6 +66,8 @@ class MountOptions(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
 
 class MountClientTarget(Target):
     """Subclasses add the contract, the servers, the placement and the replica readers."""
+
+    _query_mount: Path | None = None
 
     def check_mount(self, mount: Path) -> None:
         """Raise ConfigurationError if `mount` is evidently not the store. May block."""
@@ -113,6 +117,24 @@ class MountClientTarget(Target):
     @cached_property
     def mounts(self) -> list[Path]:
         return [Path(mount) for mount in self.options.mounts]
+
+    def check_query_mount(self, mount: Path) -> None:
+        """Raise OSError or ConfigurationError unless `mount` shows the run's store. May block."""
+        (mount / self.context.spec.layout.directory).stat()
+
+    async def select_query_mount(self) -> Path:
+        """Return the mount of the last placement query, unless only another one responds.
+
+        It does not change back, because a location's `version` may depend on the mount.
+        """
+        current = self._query_mount or self.mounts[0]
+        for mount in dict.fromkeys([current, *self.mounts]) if len(self.mounts) > 1 else ():
+            with contextlib.suppress(OSError, ConfigurationError):  # including TimeoutError
+                async with asyncio.timeout(_QUERY_MOUNT_TIMEOUT_SECONDS):
+                    await run_in_thread(partial(self.check_query_mount, mount))
+                self._query_mount = mount
+                return mount
+        return current
 
     @classmethod
     def get_distinct_client_count(cls, scenario: Scenario) -> int:

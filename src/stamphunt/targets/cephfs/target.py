@@ -89,7 +89,8 @@ class CephFsTarget(ExtentTarget, MountClientTarget):
     async def locate_extents(self, extents: Sequence[ExtentId]) -> list[ExtentLocation]:
         get_path = self.context.spec.layout.get_path
         new_files = {extent.file_index for extent in extents} - self._inodes.keys()
-        paths = {index: self.mounts[0] / get_path(index) for index in new_files}
+        mount = await self.select_query_mount() if new_files else Path()
+        paths = {index: mount / get_path(index) for index in new_files}
         self._inodes |= await query_in_threads(lambda index: paths[index].stat().st_ino, paths)
         deleted = await select_deleted(paths[index] for index in new_files - self._inodes.keys())
         layout, osd_map = await self._get_layout(), await self._query_osd_map()
@@ -104,15 +105,16 @@ class CephFsTarget(ExtentTarget, MountClientTarget):
         location = await super().locate_file(path)
         if not (location and location.key):
             return location
+        file = await self.select_query_mount() / path
         try:
-            layout = await run_in_thread(lambda: cluster.read_file_layout(self.mounts[0] / path))
+            layout = await run_in_thread(lambda: cluster.read_file_layout(file))
         except FileNotFoundError:
             return FileLocation()
         return structs.replace(location, extent_size=layout.object_size)
 
     async def locate_file_extents(self, path: str, indexes: Sequence[int]) -> list[ExtentLocation]:
         """The directory's layout may have changed since the run's other files were created."""
-        file = self.mounts[0] / path
+        file = await self.select_query_mount() / path
         inode, stored_layout = await run_in_thread(
             lambda: (file.stat().st_ino, cluster.read_file_layout(file))
         )
@@ -147,7 +149,7 @@ class CephFsTarget(ExtentTarget, MountClientTarget):
     async def _get_layout(self) -> FileLayout:
         if self._layout is None:
             layout = self.context.spec.layout
-            path = self.mounts[0] / layout.get_path(layout.file_count)
+            path = await self.select_query_mount() / layout.get_path(layout.file_count)
             self._layout = await run_in_thread(
                 lambda: cluster.resolve_pool(
                     cluster.read_file_layout(path), cluster.query_osd_map()

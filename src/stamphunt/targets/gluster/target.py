@@ -174,6 +174,9 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
         elif len(volume.replica_sets) > 1 and spec.contract.compare_replicas:
             raise ConfigurationError(_SHARD_MOUNT_ADVICE)
 
+    def check_query_mount(self, mount: Path) -> None:
+        self._require_planned_volume(mount)  # a lookup of the run's directory would heal it
+
     async def get_extent_blocks(self) -> int:
         layout = self.context.spec.layout
         if self._shard_size is None:
@@ -217,7 +220,8 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
         if LOST_EXTENT in locations:
             raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
         if UNKNOWN_EXTENT in locations:
-            await run_in_thread((self.mounts[0] / path).stat)  # raises FileNotFoundError
+            mount = await self.select_query_mount()
+            await run_in_thread((mount / path).stat)  # raises FileNotFoundError
         return locations
 
     def open_server(self, server_name: str) -> BrickReader:
@@ -291,7 +295,7 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
 
         One brick may have a wrong size, so the first that two of them name is preferred.
         """
-        mount = self.mounts[0]
+        mount = await self.select_query_mount()
         volume = await run_in_thread(lambda: read_volume(mount))
         if not (volume.shard_size and self.context.spec.contract.compare_replicas):
             return volume.shard_size or 0
@@ -314,7 +318,7 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
         return 0
 
     async def _locate_shards(self, shards: Sequence[_Shard]) -> list[ExtentLocation]:
-        mount = self.mounts[0]
+        mount = await self.select_query_mount()
         volume = await run_in_thread(lambda: read_volume(mount))
         sharded_paths = {shard.path for shard in shards if shard.number}
         other_paths = {shard.path for shard in shards} - sharded_paths
@@ -348,7 +352,7 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
         self, volume: GlusterVolume, keys: Collection[str]
     ) -> dict[str, ExtentLocation]:
         """Leave out the shards whose location is unknown."""
-        mount = Path(self.options.shard_mount or self.mounts[0])
+        mount = Path(self.options.shard_mount or await self.select_query_mount())
 
         async def is_reachable() -> bool:
             return len(volume.replica_sets) == 1 or await run_in_thread(

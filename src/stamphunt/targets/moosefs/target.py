@@ -95,8 +95,8 @@ class MooseFsTarget(ExtentTarget, MountClientTarget):
         return CHUNK_SIZE // self.context.spec.layout.block_size
 
     async def locate_extents(self, extents: Sequence[ExtentId]) -> list[ExtentLocation]:
-        layout = self.context.spec.layout
-        extent_paths = [self.mounts[0] / layout.get_path(item.file_index) for item in extents]
+        layout, mount = self.context.spec.layout, await self.select_query_mount()
+        extent_paths = [mount / layout.get_path(item.file_index) for item in extents]
         paths = tuple(dict.fromkeys(extent_paths))
         starts = range(0, len(paths), _FILES_PER_QUERY)
         pages = await query_in_threads(
@@ -117,7 +117,7 @@ class MooseFsTarget(ExtentTarget, MountClientTarget):
         return [name for name in operations if name not in _FALLOCATE_OPERATIONS]
 
     async def locate_file_extents(self, path: str, indexes: Sequence[int]) -> list[ExtentLocation]:
-        file = self.mounts[0] / path
+        file = await self.select_query_mount() / path
         await run_in_thread(file.stat)  # mfsfileinfo has no exit code for an absent file
         chunks = (await run_in_thread(lambda: query_chunks([file])))[file]
         return [self._get_location(chunks, index) for index in indexes]
