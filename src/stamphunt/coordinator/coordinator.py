@@ -157,4 +157,4 @@ class Coordinator:
 
     async def _record_fault(self, request: protocol.FaultRequest) -> FaultEvent:
         await self._is_loaded.wait()
-        return await record_external_fault(self._context.spec, self._timeline, request)
+        return await record_external_fault(self._context, self._timeline, request)

@@ -4,19 +4,25 @@ from typing import Literal
 
 from stamphunt.agent.protocol import FaultRequest
 from stamphunt.faults.timeline import Timeline
-from stamphunt.model.run import RunSpec
+from stamphunt.metadata.retry import retry_until_available
 from stamphunt.model.timeline import FaultEvent
+from stamphunt.runtime.context import NodeContext
+from stamphunt.targets.server_registry import ServerRegistry
 from stamphunt.transport.method import RemoteError
 
 
 async def record_external_fault(
-    spec: RunSpec, timeline: Timeline, request: FaultRequest
+    context: NodeContext, timeline: Timeline, request: FaultRequest
 ) -> FaultEvent:
     """Each begin opens an event, and each end closes the server's oldest open one.
 
     Repeating a request with the same `request_id` changes nothing.
     """
-    names, server = spec.server_names, request.server
+    registry, server = ServerRegistry(context), request.server
+    planned_names = context.spec.server_names
+    if server not in (*planned_names, *map(str, range(len(planned_names))), "metadata"):
+        await retry_until_available(registry.load)  # the server may have joined during the run
+    names = registry.get_names()
     if server not in names and server.isdecimal() and int(server) < len(names):
         server = names[int(server)]
     if server not in names and server != "metadata":
@@ -30,6 +36,7 @@ async def record_external_fault(
             action="external",
             role=role,
             index=index,
+            server_name=server,
             event_id=event_id,
             planned=False,
             confirmed=True,

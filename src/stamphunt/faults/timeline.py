@@ -186,6 +186,7 @@ class Timeline:
         action: str,
         role: EventRole,
         index: int,
+        server_name: str = "",
         heal_window_seconds: float | None = None,
         event_id: str | None = None,
         settings: FaultSettings | None = None,
@@ -196,15 +197,19 @@ class Timeline:
 
         `event_id` defaults to a random one, and `heal_window_seconds` to the contract's.
         The event begins `age_seconds` ago, but not before the run clock resumed.
+        `server_name` is required for a server that has joined during the run.
         """
         if heal_window_seconds is None:
             heal_window_seconds = self._spec.contract.heal_window
+        node = f"{role}-{index}"
+        if role == "server":
+            node = server_name or self._spec.server_names[index]
         event = FaultEvent(
             id=event_id or f"{action}-{secrets.token_hex(6)}",
             action=action,
             role=role,
             index=index,
-            node=self._spec.server_names[index] if role == "server" else f"{role}-{index}",
+            node=node,
             begin_seconds=max(self.get_time() - age_seconds, self._start_seconds),
             heal_window_seconds=heal_window_seconds,
             **fields,
