@@ -15,9 +15,11 @@ from msgspec import json
 
 from stamphunt.agent.stall_monitor import StallMonitor
 from stamphunt.faults.actions.loop_disk import LoopDisk
+from stamphunt.faults.timeline import Timeline
 from stamphunt.model.output_files import METADATA_FILE
 from stamphunt.model.stalls import StallCounter, extend_deadline
 from tests.support.faults import create_fault_spec, start_fault_harness
+from tests.support.memory_store import MemoryStore
 from tests.support.namespaces import require_root
 from tests.support.nodes import wait_until
 from tests.support.runs import Run
@@ -118,6 +120,17 @@ async def test_stall_is_no_fault_and_counts_once_across_a_restart(tmp_path):
         age_seconds = timeline.get_time() - timeline.health.stalls[0].spans[0].begin
         harness.timeline.record_stalls(0, {"a-0": (age_seconds, 0.4)})
         assert harness.timeline.health.stalls == timeline.health.stalls
+
+
+@pytest.mark.parametrize(("stall_seconds", "expected_seconds"), [(1.0, 1.0), (20.0, 3.0)])
+async def test_unsaved_stall_counts_after_a_restart(tmp_path, stall_seconds, expected_seconds):
+    async with start_fault_harness(create_fault_spec(), tmp_path) as harness:
+        timeline = Timeline(harness.coordinator)
+        timeline._metadata, timeline._get_loop_time = MemoryStore(), lambda: 0.0
+        await timeline._metadata.put("timeline/clock", b"100.0")
+        await timeline.load()
+        timeline.record_stalls(0, {"a-0": (stall_seconds, stall_seconds)})
+        assert timeline.health.get_stall_seconds() == expected_seconds
 
 
 @pytest.mark.slow

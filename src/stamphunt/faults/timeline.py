@@ -37,6 +37,7 @@ _ARCHIVE_KEY = "timeline/archive"
 _CLOCK_KEY = "timeline/clock"
 _ANCHORS_KEY = "timeline/wall_clock"
 _STALLS_PREFIX = "timeline/stalls/"
+_MAX_STALL_SAVE_DELAY_SECONDS = 3.0  # a heartbeat, its fetch, and one round of `run`
 _PAGE_COUNT = 32  # the events are loaded in pages, so that no request is large
 _ARCHIVE_BATCH_COUNT = 4000  # new events between two moves to the archive
 _RETENTION_SECONDS = 600.0  # after three heal windows; late reports may still change an event
@@ -67,6 +68,7 @@ class Timeline:
         self._entry_keys: dict[str, str] = {}
         self._entry_versions: dict[str, int] = {}
         self._stall_begins: dict[int, dict[str, float]] = {}  # of each machine's last report
+        self._loaded_stall_ends: dict[int, float] = {}  # by machine
         self._unsaved_machines: set[int] = set()  # whose stall counter has changed
         self._get_loop_time = asyncio.get_running_loop().time
         self._clock_origin = self._get_loop_time()
@@ -96,7 +98,10 @@ class Timeline:
             self.wall_clock_anchors = json.decode(anchors.value, type=list[WallClockAnchor])
         clock = await retry_until_available(lambda: self._metadata.get(_CLOCK_KEY))
         times = [event.end_seconds or event.begin_seconds for event in events]
-        times += [counter.spans[-1].end for counter in self.health.stalls.values()]
+        self._loaded_stall_ends = {
+            index: counter.spans[-1].end for index, counter in self.health.stalls.items()
+        }
+        times += self._loaded_stall_ends.values()
         self._start_seconds = max([float(clock.value) if clock else 0.0, *times])
         self._clock_origin = self._get_loop_time() - self._start_seconds
         self._saved_seconds = self._start_seconds
@@ -245,10 +250,15 @@ class Timeline:
         previous, now = self._stall_begins.get(machine_index, {}), self.get_time()
         begins = {key: previous.get(key, now - age) for key, (age, _) in stalls.items()}
         self._stall_begins[machine_index] = begins
+        # The run clock stood still while the coordinator was down, so that part need not count.
+        # But the previous coordinator may have saved its clock before the stalls up to that time.
+        first_seconds = max(
+            self._start_seconds - _MAX_STALL_SAVE_DELAY_SECONDS,
+            self._loaded_stall_ends.get(machine_index, 0.0),
+        )
         for stall_id, begin_seconds in begins.items():
             counter = self.health.stalls.get(machine_index)
-            # The run clock stood still while the coordinator was down, so that part does not count.
-            counted_seconds = max(self._start_seconds, counter.spans[-1].end if counter else 0.0)
+            counted_seconds = max(first_seconds, counter.spans[-1].end if counter else 0.0)
             if (end_seconds := begin_seconds + stalls[stall_id][1]) > counted_seconds:
                 event = FaultEvent(
                     id=f"{STALL_ACTION}-{stall_id}",
@@ -256,7 +266,7 @@ class Timeline:
                     role="machine",
                     index=machine_index,
                     node=self._spec.machine_names[machine_index],
-                    begin_seconds=max(begin_seconds, self._start_seconds),
+                    begin_seconds=max(begin_seconds, first_seconds),
                     end_seconds=end_seconds,
                     heal_window_seconds=0.0,
                     planned=False,
