@@ -9,8 +9,9 @@
 **Fix.** A late read that began after the block's last change is compared with the main judge's last read, and with the other
 late reads. The usual rule for heal windows decides.
 
-**Still open.** The judge does not retain a late read, so a read that follows its arrival is not compared with it:
-`test_late_read_is_compared_with_a_read_after_its_arrival`. Storing its begin would change the order of the versions, and was not
-tried. A change is also missed if the block is written before the late read arrives.
+The first fix did not retain the late read, so a read after its arrival was not compared with it. The judge now stores its begin
+with the version that it returned. That expires no other version: the slow path's replay does that. The checkpoint format is unchanged.
+
+**Still open.** A change is missed if the block is written before the late read arrives.
 
 **Test.** tests/judge/ordering/test_late_content_changes.py, in both directions.

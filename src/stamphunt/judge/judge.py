@@ -231,6 +231,13 @@ class Judge(FailureGuard):
         """`addresses` are a result of `BlockStates.list_undecided_addresses`."""
         return self._state.find_last_reads(addresses)
 
+    def record_late_read(self, read: LastRead) -> None:
+        """Compare later reads with `read`, whose content is one of several legal ones."""
+        state = self._state
+        state.load_blocks(np.array([read.address]), np.empty(1, np.int64))
+        if version := h.look_up_node(state.heap, read.content, read.address):
+            cache.record_read_begin(state.heap, state.slots, state.dirty, version, read.begin)
+
     def is_acknowledged(self, address: int, stamp: int) -> bool:
         """`stamp` is one of several legal contents of the block."""
         return self._state.is_acknowledged(address, stamp)

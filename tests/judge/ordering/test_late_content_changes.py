@@ -59,17 +59,20 @@ async def test_late_read_is_compared_with_a_read_before_its_arrival(tmp_path, is
     assert await list_content_changes(tmp_path, [(0, True, 0.1), (1, False, 0.2)], is_host_dropped)
 
 
+@pytest.mark.parametrize("is_host_dropped", [False, True])
 @pytest.mark.parametrize(
-    "is_host_dropped",
+    ("reads", "fence_seconds", "expected"),
     [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the judge does not retain a late read"
-            ),
-        ),
+        ([(0, True, 0.1), (1, False, 12.5)], 0.08, [False]),
+        ([(0, False, 0.1), (1, True, 12.5)], 0.08, [True]),
+        ([(1, False, 0.1), (0, True, 0.2), (1, True, 12.5)], 0.08, [True]),
+        ([(0, True, 0.1), (1, True, 12.5)], 0.08, []),
+        ([(0, False, 0.1), (1, False, 12.5)], 0.08, []),
+        ([(0, True, 0.1), (1, False, 12.5)], 0.15, []),
+        ([(0, True, 0.1), (1, False, 12.5)], None, []),
     ],
 )
-async def test_late_read_is_compared_with_a_read_after_its_arrival(tmp_path, is_host_dropped):
-    assert await list_content_changes(tmp_path, [(0, True, 0.1), (1, False, 12.5)], is_host_dropped)
+async def test_late_read_is_compared_with_a_read_after_its_arrival(
+    tmp_path, is_host_dropped, reads, fence_seconds, expected
+):
+    assert await list_content_changes(tmp_path, reads, is_host_dropped, fence_seconds) == expected

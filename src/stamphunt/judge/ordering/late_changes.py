@@ -16,7 +16,10 @@ from stamphunt.model.arrays import RecordArray
 async def find_content_changes(
     judge: Judge, reader: LogReader, late: RecordArray, states: BlockStates
 ) -> list[ContentChange]:
-    """`late` has one row per block, and `states` has those blocks in ascending order."""
+    """`late` has one row per block, and `states` has those blocks in ascending order.
+
+    `judge` retains the late reads, to compare those that follow with them.
+    """
     if judge.consistency != "regular" or judge.history_lost:
         return []
     undecided = states.list_undecided_addresses()
@@ -47,4 +50,8 @@ async def find_content_changes(
             )
             changes.append(change)
         last_reads[address] = LastRead(address, changed_position, begin, content)
-    return [] if reader.has_missed_records else changes
+    if reader.has_missed_records:
+        return []
+    for read in last_reads.values():
+        judge.record_late_read(read)
+    return changes
