@@ -1,4 +1,4 @@
-# Planned writes erase held damage while their relay is stalled (open)
+# Planned writes erase held damage while their relay is stalled
 
 **Found by** a model, from reading the code, and shown in the simulated whole run.
 
@@ -7,7 +7,12 @@
 **Cause.** Writes are planned 6 s ahead, and the relay moves them off a held block only 0.25 s before they are due. During a stall,
 the clients issue them unchanged, and one overwrites the damage before its heal deadline.
 
-**Considered, not tried.** Moving all planned writes when a hold arrives would take 6 s of writes off a busy block for each momentary
-disagreement, which weakens the load. It would not help if the stall begins before the hold arrives.
+**Fix.** When the holds change, the relay sets `is_held` on each planned write to a held block, and a client aborts such a request.
+The flag is cleared when the hold ends or the relay revises the request. Moving the writes at once would have taken 6 s of writes
+off a busy block for each momentary disagreement.
 
-**Test.** `test_write_planned_before_a_hold_does_not_erase_the_damage`, expected to fail.
+**Cost.** One more pass over the spools per change of the holds, not measured. A stalled relay's host omits the flagged writes.
+
+**Still open.** A hold that arrives after the stall began does not reach the clients, which continue for up to 6 s.
+
+**Tests.** `test_write_planned_before_a_hold_does_not_erase_the_damage`, `test_client_aborts_only_unrevised_writes_to_held_blocks`.

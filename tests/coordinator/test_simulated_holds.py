@@ -4,7 +4,7 @@ from operator import methodcaller
 
 import pytest
 
-from tests.coordinator.test_simulated_known_limits import mark_open_defect, run_damaging_case
+from tests.coordinator.test_simulated_known_limits import run_damaging_case
 from tests.support.simulation.whole_run.cases import Case, StoreDefect, TimedFault
 from tests.support.simulation.whole_run.defects import DefectInjector
 from tests.support.simulation.whole_run.store import SimulatedStore
@@ -41,16 +41,7 @@ def corrupt_one_block_until_the_stall():
     SimulatedStore.serve_tree = lambda _, group: group.expected
 
 
-@pytest.mark.parametrize(
-    "stalled_relays",
-    [
-        [],
-        pytest.param(
-            ["relay-0", "relay-1"],
-            marks=mark_open_defect("only a running relay moves planned writes off a held block"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("stalled_relays", [[], ["relay-0", "relay-1"]])
 def test_write_planned_before_a_hold_does_not_erase_the_damage(stalled_relays):
     case = HotBlockCase(
         0,

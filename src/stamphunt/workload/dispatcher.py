@@ -107,6 +107,7 @@ class Dispatcher:
         if has_changed:
             self._planner.set_steering(steering)
         self._planner.set_held_blocks(held)
+        self._spools.mark_held_writes(held)
         self._steering, self._held, self._table = steering, held, table
         has_new_heal = has_changed and self.hints.set_steering(steering, table)
         upcoming = self._spools.collect_upcoming()

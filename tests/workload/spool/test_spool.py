@@ -84,6 +84,31 @@ def test_request_starts_only_after_its_confirmation_and_within_the_permit(tmp_pa
     assert start_calls(writer) is not None
 
 
+@pytest.mark.parametrize(
+    ("pattern", "held_updates", "is_revised", "is_issued"),
+    [
+        (requests.WRITE, [[10]], False, False),
+        (requests.READ_THEN_WRITE, [[9]], False, False),
+        (requests.READ, [[9]], False, True),
+        (requests.WRITE, [[8, 11]], False, True),
+        (requests.WRITE, [[9], []], False, True),
+        (requests.WRITE, [[9]], True, True),
+    ],
+)
+def test_client_aborts_only_unrevised_writes_to_held_blocks(
+    tmp_path, pattern, held_updates, is_revised, is_issued
+):
+    writer, spools = SpoolWriter(SPEC, tmp_path, WRITER), open_spools(tmp_path)
+    add_requests(spools, 1, pattern, count=2)
+    ship_records(spools)
+    for held in held_updates:
+        spools.mark_held_writes(np.array(held, np.int64))
+    if is_revised:
+        assert len(spools.scan_slots(ScanTimes(now := read_raw_time(), now, 0, NEVER, NEVER)))
+    assert (start_calls(writer) is not None) == is_issued
+    assert (RecordKind.WRITE_NOT_ISSUED in ship_records(spools)["kind"]) != is_issued
+
+
 def test_restarted_relay_repeats_unconfirmed_records_and_cancels_the_plan(tmp_path):
     writer, spools = SpoolWriter(SPEC, tmp_path, WRITER), open_spools(tmp_path)
     add_requests(spools, 4)

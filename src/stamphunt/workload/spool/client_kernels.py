@@ -56,11 +56,11 @@ def _add_ready_slot(cursor: Int64Array, state: int) -> None:
 def _start_call(
     spool: SpoolArrays, cursor: Int64Array, state: int, now: int, table: Int64Array, column: int
 ) -> bool:
-    """Return False if the request was cancelled, or a write fence has voided its sequence."""
+    """Return False if the request was cancelled or is held, or a write fence has voided it."""
     slot, step = layout.get_slot(spool, state >> layout.INDEX_SHIFT), layout.get_step(state)
     request, pointer = spool.slots[slot], get_pointer(spool.states, slot)
     sequence = layout.get_sequence(request, step)
-    if sequence <= cursor[FENCED_SEQUENCE]:
+    if sequence <= cursor[FENCED_SEQUENCE] or (request["is_held"] and not step):
         compare_and_swap(pointer, state, layout.replace_status(state, layout.ABORTED))
         return False
     spool.started_at[slot] = now

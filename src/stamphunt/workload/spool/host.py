@@ -156,6 +156,11 @@ class HostSpools:
         for spool in self.by_writer.values():
             relay_kernels.cancel_requests(spool.file.arrays)
 
+    def mark_held_writes(self, held: Int64Array) -> None:
+        """Make the clients abort writes to `held`, unless `scan_slots` returns them first."""
+        for spool in self.by_writer.values():
+            relay_kernels.mark_held_writes(spool.file.arrays, spool.seen_states, held)
+
     def scan_slots(self, times: ScanTimes) -> RequestArray:
         """Return the requests that have become upcoming. Call `collect_events` afterwards.
 

@@ -151,6 +151,20 @@ def cancel_requests(spool: SpoolArrays) -> None:
 
 
 @kernel
+def mark_held_writes(spool: SpoolArrays, seen_states: Int64Array, held: Int64Array) -> None:
+    """Update `is_held` of the requests that are not upcoming yet. `held` ascends."""
+    for slot in range(len(spool.slots)):
+        state, request = spool.states[slot], spool.slots[slot]
+        if state & layout.STATUS_MASK == layout.PLANNED and state != seen_states[slot]:
+            index = np.searchsorted(held, request["address"])
+            request["is_held"] = (
+                requests.WRITE_COUNTS[request["pattern"]] > 0
+                and index < len(held)
+                and held[index] < request["address"] + request["count"]
+            )
+
+
+@kernel
 def scan_slots(
     spool: SpoolArrays,
     seen_states: Int64Array,
@@ -181,6 +195,7 @@ def scan_slots(
                     and request["due_at"] >= times.aimed_before
                 ):
                     continue
+                request["is_held"] = False
                 upcoming[upcoming_count] = request
                 upcoming[upcoming_count]["replaced_state"] = seen_states[slot] = state
                 upcoming_count += 1
