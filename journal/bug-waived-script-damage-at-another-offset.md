@@ -14,9 +14,14 @@ byte during the continuation, which passed. The second fix missed that the verif
 
 **Fix.** Only the stamp of a read's finding is not compared, and only until the continuation's verification has reported that file.
 
-**Still open.** If a read found the damage, further damage before that verification is waived too:
-`test_further_damage_of_a_scripted_file_is_not_waived`. A verification waives it even if the audit found the first damage, because
-it identifies known damage by the script alone: `test_verification_waives_only_the_audited_script_damage`. Comparing offsets would
-miss damage after the first wrong byte. A fix needs a saved digest of every damaged copy, and was not tried.
+**Further damage.** A verification identified known damage by the script alone, and the ledger dropped an audit's finding as a
+duplicate of a read's. Such findings are now journaled, and damage that begins below the audited offset is new. So that a correct
+run stays waived, the audit reports a copy again if another fault lowers that offset. See tests/findings/test_further_script_damage.py.
+
+**Still open.** Further damage after the first wrong byte is waived: `test_further_script_damage_after_the_first_wrong_byte_is_not_waived`.
+So may be damage of the script's other files or copies. That needs a digest of every damaged copy, but an answer retains only 8 KiB
+of unknown bytes. If no audit followed the read, as in an interrupted run, all further damage is waived:
+`test_further_damage_of_a_scripted_file_is_not_waived`. Its two findings are also those of unchanged damage, as in the failure above,
+so no rule on findings separates the two.
 
 **Test.** `test_scripted_file_inherits_an_action_at_another_offset` in tests/findings/test_inherited_damage.py.

@@ -1,4 +1,4 @@
-"""A verification finds a scripted file wrong from an earlier offset than its run did."""
+"""A verification or a continuation finds a scripted file wrong from a lower offset."""
 
 import dataclasses
 
@@ -13,26 +13,65 @@ from tests.independent.test_waivers_with_partial_evidence import (
 )
 from tests.support.audit import start_cluster
 
-KNOWN_BY_SCRIPT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known damage is identified by its script alone"
-)
+ENDED_KILL = structs.replace(KILL, end_seconds=1.0)
 
 
-def create_finding(offset):
-    finding = create_script_finding("audit", offset, [structs.replace(KILL, end_seconds=1.0)])
+def create_finding(offset, source="audit", faults=(ENDED_KILL,)):
+    finding = create_script_finding(source, offset, list(faults))
     return structs.replace(finding, script_begin_seconds=0.5)
 
 
-@pytest.mark.parametrize(
-    ("offset", "expected"), [(9, "known"), pytest.param(2, None, marks=KNOWN_BY_SCRIPT)]
-)
-async def test_verification_waives_only_the_audited_script_damage(tmp_path, offset, expected):
-    async with start_cluster(tmp_path) as cluster:
+async def list_verified_waivers(directory, run_findings, verified_finding):
+    async with start_cluster(directory) as cluster:
         run = create_collector(cluster, 0)
-        await run.report([create_finding(9)], [])
+        for finding in run_findings:
+            await run.report([finding], [])
         await run.record_complete_audit(begin_seconds=5.0)
         context = dataclasses.replace(cluster.context, spec=run._spec)
         services = cluster.history, cluster.journal, cluster.investigator.investigate
-        verification = FindingCollector(context, *services, tmp_path / "notes")
-        await verification.report([create_finding(offset)], [])
-    assert [finding.waiver for finding in verification.ledger.findings] == [expected]
+        verification = FindingCollector(context, *services, directory / "notes")
+        await verification.report([verified_finding], [])
+    return [finding.waiver for finding in verification.ledger.findings]
+
+
+@pytest.mark.parametrize(
+    ("audited_offsets", "offset", "expected"),
+    [([9], 9, "known"), ([9], 2, None), ([9, 2], 2, "known"), ([9, 2], 1, None)],
+)
+async def test_verification_waives_only_the_audited_script_damage(
+    tmp_path, audited_offsets, offset, expected
+):
+    findings = map(create_finding, audited_offsets)
+    assert await list_verified_waivers(tmp_path, findings, create_finding(offset)) == [expected]
+
+
+async def test_verification_waives_script_damage_that_a_later_fault_may_have_extended(tmp_path):
+    later_kill = structs.replace(KILL, id="later", end_seconds=4.0)
+    finding = create_finding(2, faults=[ENDED_KILL, later_kill])
+    assert await list_verified_waivers(tmp_path, [create_finding(9)], finding) == ["known"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the first wrong byte's offset is compared"
+)
+async def test_further_script_damage_after_the_first_wrong_byte_is_not_waived(tmp_path):
+    finding = create_finding(2)
+    finding.script.length = 8
+    assert await list_verified_waivers(tmp_path, [create_finding(2)], finding) == [None]
+
+
+@pytest.mark.parametrize(
+    ("audited_offsets", "offset", "expected"),
+    [([5], 5, "known"), ([5], 7, "known"), ([5], 2, None), ([5, 2], 2, "known"), ([], 2, "known")],
+)
+async def test_audit_after_a_read_limits_the_waiver_in_a_continuation(
+    tmp_path, audited_offsets, offset, expected
+):
+    async with start_cluster(tmp_path) as cluster:
+        run = create_collector(cluster, 0)
+        for finding in (create_finding(9, "read"), *map(create_finding, audited_offsets)):
+            await run.report([finding], [])
+        assert run.ledger.count == 1
+        continuation = create_collector(cluster, 1)
+        await continuation.report([create_finding(offset, faults=[])], [], is_imported=True)
+    assert [finding.waiver for finding in continuation.ledger.findings] == [expected]

@@ -200,6 +200,8 @@ class FindingCollector:
             if self._note_directory is None:
                 self._apply_note(shard, note)
                 continue
+            for finding in note.findings:
+                self._inherited_damage.add_script_finding(finding)
             for item in (*map(summarize_finding, note.findings), *note.brief):
                 self._inherited_damage.add_known_damage(item)
 
@@ -320,6 +322,9 @@ class FindingCollector:
             self._inherited_damage.add_finding(finding, is_imported=True)
         if self._has_action_waiver and self._note_directory is not None:
             self._counted_findings += note.brief
+        elif self._has_action_waiver:
+            for finding in note.findings:
+                self._inherited_damage.add_script_finding(finding)
 
     def _apply_note(self, shard: int, note: FindingNote) -> None:
         self._add_note(note)

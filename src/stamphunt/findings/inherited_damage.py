@@ -33,6 +33,7 @@ class _Damage(NamedTuple):
     expected_stamps: set[Stamp]
     # A read of a scripted file, which may have begun after the first wrong byte and its stamp.
     is_partial: bool
+    audited_offsets: list[int]  # where the audits after a partial read found the script wrong
 
     def includes(self, finding: Finding) -> bool:
         """Equal content on another replica, or after another write, is new damage.
@@ -41,10 +42,25 @@ class _Damage(NamedTuple):
         """
         stamps = set(finding.expected_stamps)
         is_rewritten = self.expected_stamps.isdisjoint(stamps - _ROUTE_PROBE_STAMPS)
-        is_rewritten &= not self.is_partial
+        offsets, script = self.audited_offsets, finding.script
+        is_extended = bool(offsets and script and script.offset < min(offsets))
+        is_rewritten &= is_extended or not self.is_partial
         if is_rewritten and (self.expected_stamps or stamps) and stamps != _UNWRITTEN_STAMPS:
             return False
         return self.servers.issuperset(finding.list_wrong_servers())
+
+
+class _AuditedDamage(NamedTuple):
+    """Where an audit found a scripted file wrong, and under which conditions."""
+
+    offset: int
+    servers: set[str]
+    event_ids: set[str]
+
+    def is_exceeded_by(self, other: "_AuditedDamage") -> bool:
+        """A reported copy is not reported again if another fault or a repair changes it."""
+        is_comparable = other.servers == self.servers and other.event_ids <= self.event_ids
+        return is_comparable and other.offset < self.offset
 
 
 class RemainingDamage(Struct):
@@ -74,6 +90,21 @@ class InheritedDamage:
         self._end_index = 0  # follows the `continuation_index` of the last known finding
         # The wrong replicas of the detailed findings that were journaled after `remaining`.
         self._recent_servers_by_address: dict[int, set[str]] = {}
+        self._audited_damage: dict[str, list[_AuditedDamage]] = {}  # of this run, by file
+        self._read_script_pairs: set[tuple[int, int]] = set()  # that this run's reads reported
+
+    def add_script_finding(self, finding: Finding) -> None:
+        """Call it for each journaled finding. Only those of this run's scripts are retained."""
+        if finding.script is None or finding.continuation_index != self._continuation_index:
+            return
+        if damage := _describe_audited_damage(finding):
+            self._audited_damage.setdefault(finding.file, []).append(damage)
+        elif finding.source == "read":
+            self._read_script_pairs.add((finding.address, finding.content))
+
+    def _exceeds_audited_damage(self, finding: Finding) -> bool:
+        damage, known = _describe_audited_damage(finding), self._audited_damage.get(finding.file)
+        return bool(damage and known and all(item.is_exceeded_by(damage) for item in known))
 
     def add_finding(self, finding: Finding, is_imported: bool = False) -> None:
         """Call it for each journaled finding, in the order of its shard.
@@ -104,7 +135,10 @@ class InheritedDamage:
                 self._damage[key] = [item for item in self._damage[key] if not item.is_partial]
             is_partial = finding.script is not None and finding.source == "read" and not is_imported
             stamps = set(finding.expected_stamps)
-            self._damage[key].append(_Damage(actions, servers, stamps, is_partial))
+            if audited := _describe_audited_damage(finding):
+                for item in (item for item in self._damage[key] if item.is_partial):
+                    item.audited_offsets.append(audited.offset)
+            self._damage[key].append(_Damage(actions, servers, stamps, is_partial, []))
 
     def list_actions(self, finding: Finding) -> list[str]:
         """Return the actions that caused the stored damage which `finding` shows again."""
@@ -114,9 +148,13 @@ class InheritedDamage:
     def admit_duplicate(self, finding: Finding, is_imported: bool = False) -> bool:
         """Return True, once, for new stored damage that equals a finding of an earlier run.
 
-        Also admit a verification's finding that replaces the damage of a partial read.
+        Also admit a verification's finding that replaces the damage of a partial read, and an
+        audit's finding that follows such a read or has a lower offset than the earlier ones.
         """
         key = finding.address, finding.content
+        follows_read = finding.source == "audit" and key in self._read_script_pairs
+        if follows_read or self._exceeds_audited_damage(finding):
+            return True
         if is_imported and any(item.is_partial for item in self._damage.get(key, ())):
             return True
         if finding.inherited_actions or key not in self._earlier_pairs or not _is_stored(finding):
@@ -138,6 +176,8 @@ class InheritedDamage:
 
     def is_known(self, finding: Finding) -> bool:
         """Return whether the damage was reported before, and no verification found it repaired."""
+        if self._exceeds_audited_damage(finding):
+            return False
         brief, remaining = summarize_finding(finding), self.remaining
         is_current = self._end_index <= remaining.continuation_index
         is_repaired = finding.address not in remaining.contents_by_address
@@ -187,6 +227,13 @@ def list_comparable_damage(layout: Layout, findings: list[Finding]) -> set[int]:
     return {item.address for item in findings if item.address < end}.difference(
         item.address for item in findings if not item.list_wrong_servers()
     )
+
+
+def _describe_audited_damage(finding: Finding) -> _AuditedDamage | None:
+    if finding.script is None or finding.source != "audit":
+        return None
+    event_ids = {event.id for event in finding.faults}
+    return _AuditedDamage(finding.script.offset, set(finding.list_wrong_servers()), event_ids)
 
 
 def _is_stored(finding: Finding) -> bool:

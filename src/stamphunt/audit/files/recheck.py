@@ -280,6 +280,10 @@ class ScriptRecheckQueue:
             copy = previous.pop(key, None) or self._create_copy(suspect.entry, illegal, location)
             if copy.is_beyond_file and copy.illegal != illegal:
                 copy = self._create_copy(suspect.entry, illegal, location)
+            if copy.finding and illegal.violation.start < copy.illegal.violation.start:
+                last_events = self._faults.health.get_last_events(location.servers, 1)
+                if last_events != copy.finding.faults[-1:]:
+                    copy.finding = None  # waivers need the offset that the new fault has left
             if copy.location == location and not (copy.finding or copy.is_beyond_file or is_cached):
                 candidates.append((copy, copy.read_seconds))
             else:
