@@ -31,6 +31,15 @@ def test_stale_read_waiver_covers_no_file_that_stays_zeroed():
         assert any("lost_write" in reason for reason in result.report.reasons)
 
 
+def test_verdict_warns_of_a_client_host_that_is_lost_after_the_drain(tmp_path):
+    fault = create_fault("client", "kill", [2], 0.0, "forever", phase="final_audit")
+    case = Case(0, host_count=3, planned_faults=(fault,))
+    [result] = run_cases([case], output_directory=tmp_path)
+    assert result.report.outcome == "pass", result.report
+    (path,) = tmp_path.glob("case-*/run/verdict.json")
+    assert "client hosts [2] did not come back" in str(json.loads(path.read_text())["warnings"])
+
+
 def test_lost_client_host_is_counted(tmp_path):
     fault = create_fault("client", "kill", [2], 2.0, "forever")
     list(run_cases([Case(0, host_count=3, planned_faults=(fault,))], output_directory=tmp_path))

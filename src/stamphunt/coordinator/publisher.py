@@ -30,6 +30,7 @@ from stamphunt.findings.ledger import write_findings
 from stamphunt.findings.verdict import decide_verdict
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.store import MetadataUnavailableError
+from stamphunt.model.accounting import UncheckedReason
 from stamphunt.model.evidence import FaultEvidence, RunEvidence
 from stamphunt.model.findings import Finding, FindingGroup
 from stamphunt.model.output_files import (
@@ -239,10 +240,12 @@ class Publisher:
         effective_count = evidence.faults.effective_count if evidence.faults else 0
         timings = compute_timings(state, statistics, shards, audit, now)
         fraction, seconds_left = self._get_phase_progress(timings.load_seconds)
+        open_events = components.timeline.get_open_events()
+        has_audit_loss = bool(self._evidence.exemptions.get(UncheckedReason.CLIENT_HOST_LOST))
         warnings = [
             *describe_weak_settings(self._spec),
             *describe_paused_load(statistics.paused_seconds, timings.load_seconds),
-            *describe_lost_hosts(evidence.drain, components.timeline.get_open_events()),
+            *describe_lost_hosts(evidence.drain, open_events, has_audit_loss),
             *describe_stalls(components.timeline.health.get_stall_seconds()),
             *machine.warnings,
             *audit.warnings,

@@ -54,11 +54,15 @@ def describe_stalls(stall_seconds: float) -> list[str]:
 
 
 def describe_lost_hosts(
-    drain: DrainEvidence | None, open_events: Sequence[FaultEvent]
+    drain: DrainEvidence | None, open_events: Sequence[FaultEvent], has_audit_loss: bool = False
 ) -> list[str]:
-    """A host that the drain did without has come back if it is not in `open_events`."""
+    """A host that the drain did without has come back if it is not in `open_events`.
+
+    `has_audit_loss` says that the final audit did without a host, which may have been drained.
+    """
     hosts = set(drain.lost_hosts if drain else ())
-    absent = hosts & {event.index for event in open_events if event.role == "client"}
+    faulted = {event.index for event in open_events if event.role == "client"}
+    absent = faulted if has_audit_loss else hosts & faulted
     warnings = []
     if absent:
         warnings.append(
