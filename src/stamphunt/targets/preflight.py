@@ -67,6 +67,11 @@ class WrongContent(NamedTuple):
     path: str = ""  # see `WrongRead`
 
 
+class _ReplicaProblem(NamedTuple):
+    address: int
+    text: str
+
+
 async def run_preflight(context: NodeContext) -> list[WrongContent]:
     """Raise ConfigurationError with the first cause, or RpcError if a node does not answer."""
     preflight, stored = Preflight(context), open_written_stamps(context)
@@ -244,12 +249,15 @@ class Preflight:
         # A store may acknowledge a write before its last replica has it, and may move extents.
         loop = asyncio.get_running_loop()
         start_time, window = loop.time(), self._spec.contract.heal_window
+        first_seconds: dict[_ReplicaProblem, float] = {}  # a move may begin at any time
         while True:
             elapsed_seconds, damaged = loop.time() - start_time, list[WrongContent]()
             problem = await self._find_replica_problem(expected_contents, damaged)
-            if problem and elapsed_seconds >= min(window, _MAX_REPLICATION_SECONDS):
-                raise ConfigurationError(problem)
-            if not problem and (not damaged or elapsed_seconds >= window):
+            if problem:
+                age_seconds = elapsed_seconds - first_seconds.setdefault(problem, elapsed_seconds)
+                if age_seconds >= min(window, _MAX_REPLICATION_SECONDS):
+                    raise ConfigurationError(problem.text)
+            elif not damaged or elapsed_seconds >= window:
                 self._wrong_contents += damaged
                 return
             await asyncio.sleep(_RETRY_DELAY_SECONDS)
@@ -278,7 +286,7 @@ class Preflight:
 
     async def _find_replica_problem(
         self, expected_contents: dict[int, int], damaged: list[WrongContent]
-    ) -> str | None:
+    ) -> _ReplicaProblem | None:
         """Return a set-up error. Add the wrong copies that no set-up explains to `damaged`."""
         extents = await self.locate_addresses(list(expected_contents))
         extent_blocks = await self.placements.get_extent_blocks()
@@ -302,17 +310,18 @@ class Preflight:
             # Shards and stripes leave holes, short files and misplaced blocks on such a server.
             is_damage = content > 0 or (content < 0 and get_defect(content) <= Defect.CORRUPT)
             if not (is_damage and probe.server_index in confirmed_servers):
-                return self._describe_mismatch(probe, content)
+                return _ReplicaProblem(probe.address, self._describe_mismatch(probe, content))
             name = self.placements.registry.get_name(probe.server_index)
             damaged.append(WrongContent(probe.address, [expected], found, server_name=name))
         for address, extent in extents.items():
             is_written = expected_contents[address] != ZEROS
             replica_count = self._spec.contract.replica_count
             if extent_blocks and is_written and len(extent.servers) < replica_count:
-                return (
+                return _ReplicaProblem(
+                    address,
                     f"the store names {len(extent.servers)} servers for a block that was just "
                     f"written (state {extent.state.name}), but contract.replica_count is "
-                    f"{replica_count}; see the client host's log"
+                    f"{replica_count}; see the client host's log",
                 )
         if extent_blocks and probes:
             # A server that holds none of the sample must at least have its storage.

@@ -24,8 +24,8 @@ from stamphunt.audit.files.worker import (
 )
 from stamphunt.audit.timeouts import get_read_timeout
 from stamphunt.journal.client import JournalClient
-from stamphunt.judge.files.counts import count_steps, count_syncs
-from stamphunt.judge.files.entries import FaultSpans, ScriptEntry
+from stamphunt.judge.files.counts import count_observations, count_steps, count_syncs, count_totals
+from stamphunt.judge.files.entries import CallCounts, FaultSpans, ScriptEntry
 from stamphunt.judge.files.identity import SCRIPTS_PER_DIRECTORY
 from stamphunt.judge.files.log import ScriptCursor
 from stamphunt.judge.files.observations import UNKNOWN_FAULTS
@@ -48,6 +48,7 @@ _MAX_EARLY_SCRIPTS = 256  # that wait for their early check
 _SAMPLE_SCRIPTS = 128  # per shard
 _SAVE_INTERVAL_SECONDS = 10.0
 _MAX_SAVED_SCRIPTS = 1000  # a cursor with more running scripts could exceed a request of etcd
+_MAX_DEFERRED_SUSPECTS = 32  # likewise
 
 
 class _ShardProgress(Struct):
@@ -57,6 +58,7 @@ class _ShardProgress(Struct):
     # By continuation index: the position of the FaultSpans that follow that load's entries.
     end_positions: dict[int, int] = {}
     audit_position: int = 0  # the audit covers the log up to here; 0 means up to the cursor
+    deferred_suspects: list[ScriptEntry] = []  # before the cursor; they wait for their placement
 
 
 class ScriptShardAuditor:
@@ -97,7 +99,8 @@ class ScriptShardAuditor:
             empty, gaps = Accounting(), self._progress.counts.gaps
             audit = structs.replace(self._audit, accounting=empty, accounting_during_faults=empty)
             return FileEvidence(gaps=gaps).merge_evidence(audit)
-        return self._progress.counts.merge_evidence(self._audit)
+        deferred = _count_suspects(self._progress.deferred_suspects, UncheckedReason.AUDIT_PENDING)
+        return self._progress.counts.merge_evidence(self._audit).merge_evidence(deferred)
 
     async def get_end_position(self) -> int:
         """Return how much of the log has been judged."""
@@ -113,6 +116,7 @@ class ScriptShardAuditor:
             while loop.time() < save_time:
                 self._environment.record_data_servers()
                 if await self._judge_page():
+                    await self._retry_deferred_suspects()
                     await asyncio.sleep(_POLL_SECONDS)
             if len(self._progress.cursor.list_running_scripts()) <= _MAX_SAVED_SCRIPTS:
                 await self._stored.save_value(self._progress)
@@ -148,8 +152,12 @@ class ScriptShardAuditor:
         position = await self.get_end_position()
         while not await self._judge_page():
             pass
-        if self._progress.cursor.position > position:
+        if await self._retry_deferred_suspects() or self._progress.cursor.position > position:
             await self._stored.save_value(self._progress)
+        for entry in self._progress.deferred_suspects:
+            cause = "a reply is legal only if its servers had a fault, and the placement is unknown"
+            reason = self._environment.describe_pending(entry, cause)
+            self._add_results([FileEvidence(pending_reasons=[reason])])
 
     async def load_fault_spans(self) -> None:
         await self._load_progress()
@@ -316,7 +324,12 @@ class ScriptShardAuditor:
             progress, index = await self._stored.load_value(), self._spec.continuation_index
             if progress.continuation_index != index:
                 counts = FileEvidence(gaps=progress.counts.gaps)
+                if suspects := progress.deferred_suspects:  # this run decides and counts them
+                    flags = [entry.observations[0].is_during_fault for entry in suspects]
+                    calls = CallCounts(read_count=len(flags), fault_read_count=sum(flags))
+                    counts = counts.merge_evidence(count_totals(calls))
                 progress = _ShardProgress(progress.cursor, index, counts, progress.end_positions)
+                progress.deferred_suspects = suspects
             self._progress, self._is_loaded = progress, True
 
     async def _judge_page(self) -> bool:
@@ -327,18 +340,41 @@ class ScriptShardAuditor:
             page = await self._call_worker(READ_SCRIPTS, request, _PAGE_TIMEOUT_SECONDS)
             if page.suspects or page.failed_observations or any(map(has_failed_step, page.ended)):
                 await environment.refresh_faults()
+            deferred = list(progress.deferred_suspects)
             results = await gather_results(
-                [
-                    *(resolve_observation(environment, entry) for entry in page.suspects),
-                    count_errors(environment, page),
-                ]
+                [self._resolve_suspects(page.suspects, deferred), count_errors(environment, page)]
             )
             if self._spec.continuation_index in progress.end_positions:
                 results.append(_count_late_syncs(page.counts))
             counts = functools.reduce(FileEvidence.merge_evidence, results, page.counts)
             progress.cursor, progress.counts = page.cursor, progress.counts.merge_evidence(counts)
+            progress.deferred_suspects = deferred
             self._ended += page.ended
             return page.is_last
+
+    async def _retry_deferred_suspects(self) -> bool:
+        """Return whether any was decided."""
+        async with self._lock:
+            progress, deferred = self._progress, list[ScriptEntry]()
+            if not (suspects := progress.deferred_suspects):
+                return False
+            await self._environment.refresh_faults()
+            counts = await self._resolve_suspects(suspects, deferred, is_deferred=True)
+            progress.counts = progress.counts.merge_evidence(counts)
+            progress.deferred_suspects = deferred
+            return len(deferred) < len(suspects)
+
+    async def _resolve_suspects(
+        self, suspects: list[ScriptEntry], deferred: list[ScriptEntry], is_deferred: bool = False
+    ) -> FileEvidence:
+        """Add the undecided `suspects` to `deferred`, and return the counts of the others."""
+        results = await gather_results(
+            resolve_observation(self._environment, entry, is_deferred) for entry in suspects
+        )
+        deferred += [entry for entry, item in zip(suspects, results, strict=True) if item is None]
+        excess = _count_suspects(deferred[_MAX_DEFERRED_SUSPECTS:], UncheckedReason.FILE_OUTAGE)
+        del deferred[_MAX_DEFERRED_SUSPECTS:]
+        return functools.reduce(FileEvidence.merge_evidence, filter(None, results), excess)
 
     async def _call_worker(
         self, method: Method[Request, Response], request: Request, timeout: float
@@ -353,6 +389,11 @@ class ScriptShardAuditor:
                 logger.info("%s failed on %s: %s", method.name, name, error)
                 self._node_index = node_index + 1
                 await asyncio.sleep(_RETRY_SECONDS)
+
+
+def _count_suspects(suspects: list[ScriptEntry], reason: UncheckedReason) -> FileEvidence:
+    observations = [entry.observations[0] for entry in suspects]
+    return count_observations(observations, reason) if observations else FileEvidence()
 
 
 def _count_late_syncs(counts: FileEvidence) -> FileEvidence:

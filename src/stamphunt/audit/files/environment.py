@@ -151,6 +151,13 @@ class FileAuditEnvironment:
         """Return whether a copy may replace one of another server, and so depend on its faults."""
         return self.moves_extents or get_placement_cache(self.context).moves_data
 
+    async def has_changed_table(self) -> bool:
+        """Query the placement table, if there is one. Raises PlacementUnavailableError."""
+        if self.moves_extents:
+            return False
+        await get_placement_cache(self.context).refresh()
+        return self.may_move_copies()
+
     def list_healing_servers(self) -> set[int]:
         """Return the servers that are in a fault or its heal window."""
         health, now = self.faults.health, self.faults.get_time()
@@ -162,6 +169,11 @@ class FileAuditEnvironment:
     def record_data_servers(self) -> None:
         if self.moves_extents:
             self._data_servers.update(get_placement_cache(self.context).index.get_servers())
+
+    def list_data_servers(self) -> set[int]:
+        """Return the servers that concern every call, wherever its files are."""
+        self.record_data_servers()
+        return self._data_servers
 
     def list_servers(self, inspection: ScriptInspection) -> set[int] | None:
         """Return the servers that may have held the files a moment ago, or None if any may."""

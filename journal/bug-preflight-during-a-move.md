@@ -1,0 +1,13 @@
+# The preflight check refused a store that was moving an extent
+
+**Found by** the generated simulation, with seed 804058 on 43a1c59.
+
+**How it showed.** `--continue-from` ended with exit code 2 on a correct store: "the store names 2 servers for a block that was just written".
+
+**Cause.** All problems of the sample blocks shared one deadline, a heal window after the writes. The check waited for lagging copies, and a move of 0.33 s began 0.32 s before that deadline.
+
+**Fix.** A set-up error persists, so each problem has its own deadline, from the time when it was first seen.
+
+**Cost.** A refusal can take longer if another block's copy lags first.
+
+**Test.** `test_preflight_check_refuses_only_a_persistent_lack_of_copies` in `tests/coordinator/test_simulated_placement.py`.
