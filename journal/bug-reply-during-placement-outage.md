@@ -12,6 +12,4 @@
 
 **Limits.** A fault of any server still excuses the reply if a placement table has changed in the meantime, since the file may have left that server, or if the log already has 32 deferred replies, which bounds the saved value. Both count as `file_outage`. Failed calls, which count only towards `max_error_fraction`, are not deferred.
 
-Property 2 of the simulation now accepts `pending` for a wrong name during a server fault if a placement outage outlasts the final audit, as in this seed.
-
 **Test.** `tests/coordinator/test_simulated_placement.py`, the first three tests.

@@ -172,6 +172,14 @@ class GroundTruth:
                     breaches.append(self._create_breach(source, symptom, *arguments, False))
         return breaches + [item for group in groups for item in self._list_stored_breaches(group)]
 
+    def has_lost_breach(self):
+        """Return whether a forbidden reply reached a host that was lost before it could report."""
+        return any(
+            self._judge_reply(reply, reply.call.begin_time, reply.call.end_time)
+            for reply in self._replies
+            if reply.call.end_time < math.inf and not self._is_known(reply.call)
+        )
+
     def list_exposures(self, groups):
         """Identify the damage that is stored now, legal or not, to compare it between two runs."""
         return frozenset(
@@ -365,7 +373,8 @@ class GroundTruth:
     def _has_outage(self, reply):
         """Return whether a fault on the call's own path, or its heal window, overlaps the call."""
         call = reply.call
-        is_unlocated = call.is_listing or self._case.behavior.placement == "chunks"
+        # An ExtentTarget may have moved the file between the call and the placement query.
+        is_unlocated = call.is_listing or self._case.behavior.placement != "table"
         servers = DATA_SERVERS if is_unlocated else reply.group.past_servers
         nodes = {("client", call.host), *(("server", server) for server in servers)}
         return any(

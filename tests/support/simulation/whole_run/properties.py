@@ -167,8 +167,10 @@ def _check_additions(result, twin):
 def _check_follow_ups(result):
     # New reads and moves of waived damage may give findings that the waiver does not cover.
     has_waived_damage = any(item.source == "stored" for item in result.breaches)
+    # A lost client host returns after the run, with the replies that it has saved.
+    has_new_evidence = has_waived_damage or result.has_lost_breach
     for name, report in result.follow_ups.items():
-        is_excused = name != "check" and has_waived_damage and report.finding_count
+        is_excused = name != "check" and has_new_evidence and report.finding_count
         if name == "continue" and report.outcome == "refused":  # as documented
             is_excused = result.follow_ups.get("verify", result.report).outcome == "fail"
         if report.outcome != result.report.outcome and not is_excused:

@@ -68,6 +68,7 @@ class SimulationResult(NamedTuple):
     stop_reasons: list[str] = []  # of each time that the run stopped and was resumed
     site_counts: Counter = Counter()
     trace: tuple = ()  # the last time, and the checksum of all messages between processes
+    has_lost_breach: bool = False  # see `GroundTruth.has_lost_breach`
 
 
 class SimulatedRun:
@@ -137,6 +138,7 @@ class SimulatedRun:
             self._stop_reasons,
             self._faults.site_counts,
             (self._loop.time(), self._machine.fabric.checksum),
+            self._truth.has_lost_breach(),
         )
 
     def _run_and_resume(self):
