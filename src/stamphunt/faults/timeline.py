@@ -43,6 +43,7 @@ _RETENTION_SECONDS = 600.0  # after three heal windows; late reports may still c
 _CLOCK_INTERVAL_SECONDS = 0.25
 _WALL_CLOCK_TOLERANCE_SECONDS = 0.05
 _MAX_ANCHOR_COUNT = 1000
+_MAX_UNSAVED_STALL_SECONDS = 2.0  # also limits the effect of a jump of the wall clock
 
 
 class _ArchiveState(Struct):
@@ -71,6 +72,7 @@ class Timeline:
         self._get_loop_time = asyncio.get_running_loop().time
         self._clock_origin = self._get_loop_time()
         self._start_seconds = 0.0  # of this coordinator process
+        self._outage_seconds = 0.0  # for which the run clock stood still before this process
         self._saved_seconds = 0.0  # the next coordinator's clock starts there or later
         self.health = ReplicaSetHealth.from_spec(context.spec)
         self.read_record_count = 0  # from the archive, which can take minutes
@@ -100,6 +102,9 @@ class Timeline:
         self._start_seconds = max([float(clock.value) if clock else 0.0, *times])
         self._clock_origin = self._get_loop_time() - self._start_seconds
         self._saved_seconds = self._start_seconds
+        for anchor in self.wall_clock_anchors[-1:]:
+            stopped_at = anchor.unix_seconds + self._start_seconds - anchor.run_seconds
+            self._outage_seconds = max(0.0, time.time() - stopped_at)
 
     async def run(self) -> NoReturn:
         while True:
@@ -242,22 +247,34 @@ class Timeline:
         self._stall_begins[machine_index] = begins
         for stall_id, begin_seconds in begins.items():
             counter = self.health.stalls.get(machine_index)
+            last_end = counter.spans[-1].end if counter else 0.0
             # The run clock stood still while the coordinator was down, so that part does not count.
-            counted_seconds = max(self._start_seconds, counter.spans[-1].end if counter else 0.0)
-            if (end_seconds := begin_seconds + stalls[stall_id][1]) > counted_seconds:
-                event = FaultEvent(
-                    id=f"{STALL_ACTION}-{stall_id}",
-                    action=STALL_ACTION,
-                    role="machine",
-                    index=machine_index,
-                    node=self._spec.machine_names[machine_index],
-                    begin_seconds=max(begin_seconds, self._start_seconds),
-                    end_seconds=end_seconds,
-                    heal_window_seconds=0.0,
-                    planned=False,
-                )
-                self.health.apply_event(event)
-                self._unsaved_machines.add(machine_index)
+            counted_seconds = max(self._start_seconds, last_end)
+            start, end_seconds = self._start_seconds, begin_seconds + stalls[stall_id][1]
+            if self._outage_seconds and stall_id not in previous:
+                # The previous coordinator may have saved its clock, but not this part of the stall.
+                earliest = max(last_end, start - _MAX_UNSAVED_STALL_SECONDS)
+                first = max(begin_seconds + self._outage_seconds, earliest)
+                last = min(end_seconds + self._outage_seconds, start)
+                if last - first > _WALL_CLOCK_TOLERANCE_SECONDS:
+                    self._add_stall(machine_index, f"{stall_id}-unsaved", first, last)
+            if end_seconds > counted_seconds:
+                self._add_stall(machine_index, stall_id, max(begin_seconds, start), end_seconds)
+
+    def _add_stall(self, machine_index: int, stall_id: str, begin: float, end: float) -> None:
+        event = FaultEvent(
+            id=f"{STALL_ACTION}-{stall_id}",
+            action=STALL_ACTION,
+            role="machine",
+            index=machine_index,
+            node=self._spec.machine_names[machine_index],
+            begin_seconds=begin,
+            end_seconds=end,
+            heal_window_seconds=0.0,
+            planned=False,
+        )
+        self.health.apply_event(event)
+        self._unsaved_machines.add(machine_index)
 
     async def _save_stalls(self, machine_index: int) -> None:
         key, counter = f"{_STALLS_PREFIX}{machine_index}", self.health.stalls[machine_index]
