@@ -12,4 +12,4 @@ after the agent's next report. The part between the two was lost.
 
 **Cost.** Up to 3 s of a stall during a coordinator's downtime extend the heal windows, although the run clock stood still then.
 
-**Test.** `test_unsaved_stall_counts_after_a_restart` in tests/faults/test_stalls.py.
+**Test.** `test_unsaved_stall_counts_after_a_restart` in tests/faults/test_stalls.py, and tests/coordinator/test_simulated_stalls.py.
