@@ -21,12 +21,9 @@ async def resolve_observation(
     Return None if the result depends on the script's servers, and the placement query has failed.
     `is_deferred` says that an earlier call has returned None.
     """
-    spec, spans, reporter = environment.spec, environment.get_spans(entry), environment.reporter
+    spec, reporter = environment.spec, environment.reporter
+    spans = journaled_spans = environment.get_spans(entry)
     inspection = await environment.collect_evidence(entry)
-    if inspection.errors and not inspection.locations:
-        known_servers = environment.list_data_servers() or {UNLISTED_SERVER}
-        if any(judge_observations(spec, entry, spans, known_servers)):
-            return None
     try:  # the files may have left a faulted server since the call
         is_outdated = is_deferred and await environment.has_changed_table()
     except PlacementUnavailableError:
@@ -47,6 +44,10 @@ async def resolve_observation(
     if findings := [reporter.build_finding(entry, item, source, inspection) for item in answers]:
         await reporter.report_findings(findings)
         return count_observations(entry.observations)
+    if inspection.errors and not inspection.locations:
+        known_servers = environment.list_data_servers() or {UNLISTED_SERVER}
+        if any(judge_observations(spec, entry, journaled_spans, known_servers)):
+            return None
     contract = spec.get_script_contract(entry.continuation_index)
     if count_trusted_steps(entry, contract, spans) < entry.completed_count:
         return count_observations(entry.observations, UncheckedReason.CRASH_BEFORE_SYNC)
