@@ -13,3 +13,6 @@
 **Limits.** A fault of any server still excuses the reply if a placement table has changed in the meantime, since the file may have left that server, or if the log already has 32 deferred replies, which bounds the saved value. Both count as `file_outage`. Failed calls, which count only towards `max_error_fraction`, are not deferred.
 
 **Test.** `tests/coordinator/test_simulated_placement.py`, the first three tests.
+
+The first version also deferred replies that no fault can excuse, so corrupt reads beyond the limit of 32 passed. An independent
+tester (a model) found that. See tests/independent/test_deferred_corruption.py.

@@ -10,10 +10,6 @@ from tests.support.simulation.whole_run.cases import Case
 from tests.support.simulation.whole_run.pool import run_cases
 from tests.support.simulation.whole_run.sessions import SimulatedFileSession
 
-DEFERS_CORRUPTION = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a reply that no fault can excuse is deferred"
-)
-
 
 def corrupt_first_read(outage_seconds):
     read_file, numbers = SimulatedFileSession.read_file, itertools.count()
@@ -29,7 +25,7 @@ def corrupt_first_read(outage_seconds):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("outage_seconds", [0.0, pytest.param(math.inf, marks=DEFERS_CORRUPTION)])
+@pytest.mark.parametrize("outage_seconds", [0.0, math.inf])
 def test_corrupt_read_is_a_finding_without_a_placement(outage_seconds):
     [result] = run_cases([Case(0, follow_ups=())], partial(corrupt_first_read, outage_seconds))
     assert result.report.outcome == "fail", result.report

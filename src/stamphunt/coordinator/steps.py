@@ -77,6 +77,7 @@ class StepRunner:
         service_monitor = components.watchdog.service_monitor
         components.auditor.is_checker_unavailable = lambda: bool(service_monitor.wait_description)
         self._probe_file_audit.is_checker_unavailable = components.auditor.is_checker_unavailable
+        self._audit_started = asyncio.Event()
         self._audit_ended = asyncio.Event()
         self._audit_wait = ""  # what the step JUDGE or JUDGE_PROBES waits for, besides the judges
         self._saver = HistorySaver(
@@ -136,7 +137,7 @@ class StepRunner:
                 if (drain := self._machine.state.drain) and drain.lost_hosts:
                     await self._late_outcomes.record_start()
             case Step.HEAL:
-                await asyncio.sleep(0)  # the activity FINAL_AUDIT starts
+                await self._audit_started.wait()
                 while (audit := components.auditor.get_progress()).is_waiting_for_heal_window:
                     await asyncio.sleep(
                         min(max(audit.seconds_left or 0, _POLL_INTERVAL_SECONDS), 1)
@@ -187,6 +188,7 @@ class StepRunner:
                 probed = self._probes.unaudited_addresses
                 is_settled = self._is_store_settled and not await probed.load_value()
                 await self._update_killed_call_deadline()
+                self._audit_started.set()
                 await components.auditor.run_final(is_settled)
                 self._audit_ended.set()
 
