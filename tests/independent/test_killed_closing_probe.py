@@ -21,11 +21,6 @@ class BlockedProbeWriteStore(SlowWriteStore):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    strict=False,  # a slow machine can take 40 s without that wait
-    raises=AssertionError,
-    reason="late_write_window of a killed closing probe begins without operation_timeout",
-)
 def test_verdict_waits_for_the_write_of_a_killed_closing_probe(tmp_path):
     store = BlockedProbeWriteStore()
     with start_run(tmp_path, store, duration="2s", workload={"operation_timeout": "40s"}) as run:

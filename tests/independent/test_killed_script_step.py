@@ -26,18 +26,23 @@ class SlowScriptWriteStore(ReplicatedFileStore):
             content[offset : offset + len(data)] = data
             self.store_file_copy(SERVERS[2], inode.path, bytes(content))
             self.write_started.set()
-            self.sleep(WRITE_SECONDS)
+            self.delay_write()
         super().write_handle(handle, offset, data)
 
+    def delay_write(self):
+        self.sleep(WRITE_SECONDS)
 
-# Not strict: on a slow machine, the audit can begin after the write has ended.
-NO_TIMEOUT_WAIT = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="the audit of scripts ignores operation_timeout"
-)
+
+class BlockedScriptWriteStore(SlowScriptWriteStore):
+    """The write never reaches the other copies."""
+
+    def delay_write(self):
+        while not self._is_closed:
+            self.sleep(0.05)
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("is_killed", [False, pytest.param(True, marks=NO_TIMEOUT_WAIT)])
+@pytest.mark.parametrize("is_killed", [False, True])
 def test_audit_waits_for_the_step_of_a_killed_script_writer(tmp_path, is_killed):
     store = SlowScriptWriteStore()
     settings = {"contract": {"heal_window": "2s"}, "workload": {"operation_timeout": "40s"}}
@@ -46,3 +51,15 @@ def test_audit_waits_for_the_step_of_a_killed_script_writer(tmp_path, is_killed)
         if is_killed:
             kill_processes(run.select_processes("files-"))
         run.wait_for_verdict("pass")
+
+
+@pytest.mark.slow
+def test_half_applied_step_of_a_killed_script_writer_fails_after_its_timeout(tmp_path):
+    store = BlockedScriptWriteStore()
+    # operation_timeout exceeds the final audit's timeout of 20 s.
+    settings = {"contract": {"heal_window": "2s"}, "workload": {"operation_timeout": "25s"}}
+    with start_run(tmp_path, store, duration="4s", **settings) as run:
+        assert store.write_started.wait(120)
+        kill_processes(run.select_processes("files-"))
+        run.wait_for_verdict("fail")
+        assert {item["kind"] for item in run.read_findings()} == {"replica_mismatch"}

@@ -7,7 +7,7 @@ in the history, and the written blocks are then audited again, with their neighb
 
 import asyncio
 import itertools
-from collections.abc import Collection
+from collections.abc import Awaitable, Callable, Collection
 
 import numpy as np
 
@@ -58,7 +58,14 @@ def add_neighbors(layout: Layout, addresses: list[int]) -> Ranges:
 
 
 class ClosingProbes:
-    def __init__(self, context: NodeContext, faults: FaultView) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        faults: FaultView,
+        record_killed_call: Callable[[], Awaitable[None]],
+    ) -> None:
+        """`record_killed_call` is awaited when the connection to `bulk-N` breaks during a write."""
+        self._record_killed_call = record_killed_call
         self._context = context
         self._spec = spec = context.spec
         self._faults = faults
@@ -159,6 +166,8 @@ class ClosingProbes:
             async with self._slots:
                 is_served = await self._context.network.call(name, RUN_CLOSING_CALL, call, timeout)
         except RpcError as error:
+            if call.is_write and type(error) is RpcError:  # the connection was lost
+                await self._record_killed_call()
             return f"{failure}: {error}"
         return "" if is_served else failure
 

@@ -67,7 +67,7 @@ class StepRunner:
         self._machine = machine
         self._evidence = evidence
         self._publisher = publisher
-        self._probes = ClosingProbes(self._context, components.timeline)
+        self._probes = ClosingProbes(self._context, components.timeline, self._record_killed_probe)
         self._final_reads = FinalReads(components, self._probes)
         self._late_outcomes = LateOutcomeAudit(
             self._context, components.history, components.auditor
@@ -253,6 +253,10 @@ class StepRunner:
     async def _update_killed_call_deadline(self) -> None:
         deadline = await self._unfenced_writes.load_call_deadline()
         self._components.auditor.killed_call_deadline = deadline
+
+    async def _record_killed_probe(self) -> None:
+        await self._unfenced_writes.record_killed_call()
+        await self._update_killed_call_deadline()
 
     async def _inject_faults(self, phase: RunPhase) -> None:
         state, timeline = self._machine.state, self._components.timeline

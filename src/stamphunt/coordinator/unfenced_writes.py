@@ -32,6 +32,11 @@ class UnfencedWrites:
             return
         writers = await self._reaper.list_killed_writers()
         if writers and writers.difference(await self._close_times.load_value()):
+            await self.record_killed_call()
+
+    async def record_killed_call(self) -> None:
+        """Give `operation_timeout` to a write whose process may have died just after issuing it."""
+        if not self._contract.confirms_fences:
             await self._call_deadline.save_value(self._faults.get_time() + self._operation_timeout)
 
     async def load_call_deadline(self) -> float:

@@ -22,7 +22,7 @@ from stamphunt.audit.timeouts import (
     get_final_timeout,
 )
 from stamphunt.findings.ledger import HEALABLE_KINDS
-from stamphunt.judge.files.entries import ScriptEntry
+from stamphunt.judge.files.entries import ScriptEntry, ScriptOutcome
 from stamphunt.judge.files.final_state import is_within_file
 from stamphunt.judge.files.identity import ScriptId
 from stamphunt.judge.files.observations import IllegalAnswer
@@ -58,10 +58,15 @@ class _WrongCopy:
     event_ids: list[str]
     earlier_deadline: float
     follows_command: bool  # which may have moved it, although the shared files stayed
+    call_deadline: float = -math.inf  # until when a running step can explain it
     read_seconds: float = -math.inf  # when the last inspection that saw it began
     confirmation_count: int = 0  # by consecutive reads after the deadline, at one location
     finding: Finding | None = None
     is_beyond_file: bool = False  # so it is legal
+
+    @property
+    def window_start_seconds(self) -> float:
+        return max(self.first_seconds, self.call_deadline)
 
 
 @dataclass
@@ -71,6 +76,7 @@ class _Suspect:
     copies: dict[_CopyKey, _WrongCopy] = field(default_factory=dict)
     inspection: ScriptInspection = field(default_factory=ScriptInspection)
     needs_direct_reads: bool = False  # its copies could not be read through the page cache
+    call_deadline: float = -math.inf  # when the last step of its killed writer has timed out
 
     def list_unreported(self) -> list[_WrongCopy]:
         return [copy for copy in self.copies.values() if not (copy.finding or copy.is_beyond_file)]
@@ -138,6 +144,9 @@ class ScriptRecheckQueue:
             suspect = self._suspects[script_id] = _Suspect(
                 script.entry, set(script.corrupt_extents)
             )
+            if script.entry.outcome is ScriptOutcome.RUNNING:
+                timeout = self._spec.scenario.workload.operation_timeout
+                suspect.call_deadline = self._faults.get_time() + timeout
             self._tasks[script_id] = asyncio.create_task(self._resolve_suspect(suspect))
 
     async def _resolve_suspect(self, suspect: _Suspect) -> None:
@@ -162,7 +171,7 @@ class ScriptRecheckQueue:
     async def _audit_suspect(self, suspect: _Suspect) -> None:
         health, script_id = self._faults.health, suspect.entry.script_id
         heal_deadline = BoundedHealDeadline(health, self._faults.get_time())
-        move_count = 0
+        move_count, healed_seconds = 0, -math.inf
         for read_count in itertools.count():
             locations, read_seconds = suspect.inspection.locations, self._faults.get_time()
             await self._inspect_suspect(suspect, is_final=True)
@@ -173,7 +182,8 @@ class ScriptRecheckQueue:
             move_count += bool(locations and inspection.locations not in (locations, {}))
             if not (is_waiting or is_healing or inspection.errors):
                 break
-            healed_seconds = heal_deadline.refresh_seconds()
+            call_deadlines = (copy.call_deadline for copy in suspect.list_unreported())
+            healed_seconds = max([healed_seconds, heal_deadline.refresh_seconds(), *call_deadlines])
             window = self._spec.contract.heal_window + self._spec.contract.metadata_cache_window
             timeout = get_final_timeout(self._spec) + is_waiting * window
             is_late = self._faults.get_time() > health.compute_deadline(
@@ -234,7 +244,7 @@ class ScriptRecheckQueue:
         deadlines = [
             copy.earlier_deadline if may_have_moved else 0.0,
             health.get_heal_deadline(servers),
-            health.compute_deadline(servers, copy.first_seconds, window),
+            health.compute_deadline(servers, copy.window_start_seconds, window),
         ]
         if max(deadlines) == math.inf:
             return math.inf
@@ -250,7 +260,8 @@ class ScriptRecheckQueue:
     def _was_excused(self, copy: _WrongCopy) -> bool:
         """Return whether only faults on other servers kept the copy's last read from being due."""
         health, servers = self._faults.health, copy.location.servers
-        own = health.compute_deadline(servers, copy.first_seconds, self._spec.contract.heal_window)
+        window = self._spec.contract.heal_window
+        own = health.compute_deadline(servers, copy.window_start_seconds, window)
         own = max(own, health.get_heal_deadline(servers))
         return not copy.finding and own < copy.read_seconds < self._get_deadline(copy)
 
@@ -277,9 +288,9 @@ class ScriptRecheckQueue:
             location = inspection.locations[extent]
             if (key := _make_key(extent, location, server, illegal)) in suspect.copies:
                 continue
-            copy = previous.pop(key, None) or self._create_copy(suspect.entry, illegal, location)
+            copy = previous.pop(key, None) or self._create_copy(suspect, illegal, location)
             if copy.is_beyond_file and copy.illegal != illegal:
-                copy = self._create_copy(suspect.entry, illegal, location)
+                copy = self._create_copy(suspect, illegal, location)
             if copy.finding and illegal.violation.start < copy.illegal.violation.start:
                 last_events = self._faults.health.get_last_events(location.servers, 1)
                 if last_events != copy.finding.faults[-1:]:
@@ -344,9 +355,10 @@ class ScriptRecheckQueue:
         return selected
 
     def _create_copy(
-        self, entry: ScriptEntry, illegal: IllegalAnswer, location: FileLocation
+        self, suspect: _Suspect, illegal: IllegalAnswer, location: FileLocation
     ) -> _WrongCopy:
         """The writer's host counts too, because an unknown step can wait there."""
+        entry = suspect.entry
         health, host = self._faults.health, entry.client_index % self._spec.get_node_count("client")
         is_diverged = illegal.violation.kind is ViolationKind.DIVERGED
         event_ids = [
@@ -358,7 +370,10 @@ class ScriptRecheckQueue:
         earlier_deadline = health.get_heal_deadline(None, ended_only=True)
         actions = {event.action for event in health.get_recent_events(entry.begin_seconds)}
         now = self._faults.get_time()
-        return _WrongCopy(illegal, location, now, event_ids, earlier_deadline, "command" in actions)
+        call_deadline = suspect.call_deadline if is_diverged else -math.inf
+        return _WrongCopy(
+            illegal, location, now, event_ids, earlier_deadline, "command" in actions, call_deadline
+        )
 
     def _build_late_heal(self, entry: ScriptEntry, copy: _WrongCopy) -> Finding | None:
         """A copy that is right only after another fault has not healed by itself."""
