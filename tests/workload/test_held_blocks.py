@@ -89,6 +89,10 @@ async def test_idle_override_cancels_the_requests_to_its_servers(tmp_path, journ
     async with run_load(tmp_path) as harness:
         harness.controller.set_overrides([LoadOverride((4,), (), "idle"), *others])
         calls = await list_calls_after(harness, lambda link: link.control.steering.overrides)
+        start = len(harness.store.calls)
+        time.sleep(0.8)  # stalls the relays
+        await harness.wait_for_calls(600)
+        calls += harness.store.calls[start:]
         await harness.drain()
     assert {split_address(call.addresses[0])[0] for call in calls} == {0, 2}
     assert_history_is_complete(harness)

@@ -107,8 +107,8 @@ class Dispatcher:
         if has_changed:
             self._planner.set_steering(steering)
         self._planner.set_held_blocks(held)
-        self._spools.mark_held_writes(held)
         self._steering, self._held, self._table = steering, held, table
+        self._spools.mark_held_writes(held, self._requires_revision())
         has_new_heal = has_changed and self.hints.set_steering(steering, table)
         upcoming = self._spools.collect_upcoming()
         if is_journal_slow:
@@ -192,6 +192,7 @@ class Dispatcher:
                 writer=self._generator.choice(writers),
             )
             self._cancel_held_writes(planned, _PEER_WRITES)  # it may be due before the next scan
+            self._apply_overrides(planned, includes_bursts=False)
             self._spools.add_requests(planned, is_ordered=False)
 
     def repeat_mixed_reads(self, events: EventArray, now: int) -> None:
@@ -240,6 +241,12 @@ class Dispatcher:
     def _list_overrides(self) -> list[LoadOverride]:
         host = self._host_index
         return [item for item in self._steering.overrides if host in (item.hosts or [host])]
+
+    def _requires_revision(self) -> bool:
+        """Return whether a scheduled request may be for a server that must be idle."""
+        return bool(self._base_rate) and any(
+            item.mode != "burst" for item in self._list_overrides()
+        )
 
     def _apply_overrides(self, upcoming: RequestArray, includes_bursts: bool = True) -> BoolArray:
         overrides = [
@@ -291,6 +298,7 @@ class Dispatcher:
         planned = self._planner.plan_requests(len(times) * group_size, group_size=group_size)
         planned["due_at"] = (np.array(times) * SECOND).repeat(group_size)
         planned["writer"] = np.repeat(writers, counts)
+        planned["is_held"] = self._requires_revision()
         self._spools.add_requests(planned, is_ordered=True)
 
     def _create_schedule(self) -> ArrivalSchedule:
@@ -307,6 +315,7 @@ class Dispatcher:
             if spool.aborted_count:
                 planned = self._planner.plan_requests(spool.aborted_count, requests.WRITE)
                 planned["due_at"], planned["writer"] = now, spool.file.writer
+                self._apply_overrides(planned, includes_bursts=False)
                 self._spools.add_requests(planned, is_ordered=False)
 
     def _refill_unthrottled(self, spools: list[WriterSpool], now: float) -> None:

@@ -54,7 +54,7 @@ REQUEST_DTYPE = np.dtype(
         ("pattern", "u1"),
         ("is_rotated", "?"),
         ("is_aimed", "?"),  # its range does not follow from its rank, and moves only if it is held
-        ("is_held", "?"),  # it would write a held block, and the relay has not revised it yet
+        ("is_held", "?"),  # a hold or an override may forbid it, and it is not revised yet
     ],
     align=True,
 )

@@ -36,7 +36,7 @@ def load_kernels() -> None:
     spool = layout.SpoolArrays(header, integers, integers, integers, integers, planned, events)
     relay_kernels.add_requests(spool, planned[:0], True, records, 0)
     relay_kernels.cancel_requests(spool)
-    relay_kernels.mark_held_writes(spool, integers, integers)
+    relay_kernels.mark_held_writes(spool, integers, integers, False)
     relay_kernels.scan_slots(
         spool, integers, relay_kernels.ScanTimes(0, 0, 0, 0, 0), 0, records, 0, planned, 0
     )

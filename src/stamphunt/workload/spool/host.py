@@ -156,10 +156,13 @@ class HostSpools:
         for spool in self.by_writer.values():
             relay_kernels.cancel_requests(spool.file.arrays)
 
-    def mark_held_writes(self, held: Int64Array) -> None:
-        """Make the clients abort writes to `held`, unless `scan_slots` returns them first."""
+    def mark_held_writes(self, held: Int64Array, marks_all: bool = False) -> None:
+        """Make the clients abort writes to `held`, unless `scan_slots` returns them first.
+
+        With `marks_all`, that applies to every request.
+        """
         for spool in self.by_writer.values():
-            relay_kernels.mark_held_writes(spool.file.arrays, spool.seen_states, held)
+            relay_kernels.mark_held_writes(spool.file.arrays, spool.seen_states, held, marks_all)
 
     def scan_slots(self, times: ScanTimes) -> RequestArray:
         """Return the requests that have become upcoming. Call `collect_events` afterwards.

@@ -151,13 +151,15 @@ def cancel_requests(spool: SpoolArrays) -> None:
 
 
 @kernel
-def mark_held_writes(spool: SpoolArrays, seen_states: Int64Array, held: Int64Array) -> None:
+def mark_held_writes(
+    spool: SpoolArrays, seen_states: Int64Array, held: Int64Array, marks_all: bool
+) -> None:
     """Update `is_held` of the requests that are not upcoming yet. `held` ascends."""
     for slot in range(len(spool.slots)):
         state, request = spool.states[slot], spool.slots[slot]
         if state & layout.STATUS_MASK == layout.PLANNED and state != seen_states[slot]:
             index = np.searchsorted(held, request["address"])
-            request["is_held"] = (
+            request["is_held"] = marks_all or (
                 requests.WRITE_COUNTS[request["pattern"]] > 0
                 and index < len(held)
                 and held[index] < request["address"] + request["count"]
