@@ -10,6 +10,7 @@ import pytest
 from stamphunt.audit.files.environment import FileAuditEnvironment
 from stamphunt.audit.files.inspection import ScriptInspection
 from stamphunt.targets.preflight import Preflight
+from tests.coordinator.test_simulated_known_limits import mark_open_defect
 from tests.support.simulation.whole_run.adapter import SimulatedTarget
 from tests.support.simulation.whole_run.cases import (
     HEAL_WINDOW,
@@ -76,6 +77,18 @@ def test_reply_is_decided_after_a_placement_outage(server, should_move, expected
     for result in run_cases(cases, variant, 2):
         assert result.damage_count == 1
         assert result.report.outcome == result.follow_ups["check"].outcome == expected, result
+
+
+@pytest.mark.parametrize(
+    "placement",
+    ["table", pytest.param("extents", marks=mark_open_defect("the file may have moved"))],
+)
+def test_fault_of_another_data_server_excuses_no_reply(placement):
+    variant = partial(fail_create_before_placement_outage, OTHER_SERVER, 0.0)
+    [result] = run_cases([create_case(OTHER_SERVER, placement, follow_ups=())], variant)
+    if result.damage_count != 1:
+        pytest.fail(f"{result.damage_count=}")
+    assert result.report.outcome == "fail", result.report
 
 
 @pytest.mark.parametrize("command", ["verify", "continue"])

@@ -373,8 +373,7 @@ class GroundTruth:
     def _has_outage(self, reply):
         """Return whether a fault on the call's own path, or its heal window, overlaps the call."""
         call = reply.call
-        # An ExtentTarget may have moved the file between the call and the placement query.
-        is_unlocated = call.is_listing or self._case.behavior.placement != "table"
+        is_unlocated = call.is_listing or self._case.behavior.placement == "chunks"
         servers = DATA_SERVERS if is_unlocated else reply.group.past_servers
         nodes = {("client", call.host), *(("server", server) for server in servers)}
         return any(
