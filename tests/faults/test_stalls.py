@@ -14,6 +14,7 @@ import pytest
 from msgspec import json
 
 from stamphunt.agent.stall_monitor import StallMonitor
+from stamphunt.coordinator.warnings import describe_stalls
 from stamphunt.faults.actions.loop_disk import LoopDisk
 from stamphunt.faults.timeline import Timeline
 from stamphunt.model.output_files import METADATA_FILE
@@ -104,6 +105,11 @@ def test_stall_soon_after_another_extends_a_window_that_begins_between_them():
         begin = stalls[0].age_seconds - stall.age_seconds
         counter.add_stall(begin, begin + stall.seconds)
     assert extend_deadline([counter], start=2.3, duration=1) == pytest.approx(4.3)
+
+
+def test_short_stall_is_named_only_with_indirect_errors():
+    assert describe_stalls(0.042, 0) == describe_stalls(0.0, 443) == []
+    assert "was stalled for 0.042 s" in describe_stalls(0.042, 443)[0]
 
 
 async def test_stall_is_no_fault_and_counts_once_across_a_restart(tmp_path):

@@ -246,7 +246,9 @@ class Publisher:
             *describe_weak_settings(self._spec),
             *describe_paused_load(statistics.paused_seconds, timings.load_seconds),
             *describe_lost_hosts(evidence.drain, open_events, has_audit_loss),
-            *describe_stalls(components.timeline.health.get_stall_seconds()),
+            *describe_stalls(
+                components.timeline.health.get_stall_seconds(), statistics.indirect_error_count
+            ),
             *machine.warnings,
             *audit.warnings,
             *components.monitor.get_warnings(),

@@ -44,11 +44,14 @@ def describe_weak_settings(spec: RunSpec) -> list[str]:
     return warnings
 
 
-def describe_stalls(stall_seconds: float) -> list[str]:
-    if stall_seconds < 0.1:
+def describe_stalls(stall_seconds: float, indirect_error_count: int) -> list[str]:
+    """Even the shortest stall is named if errors may have been attributed to it."""
+    is_short = stall_seconds < 0.1
+    if is_short and not (stall_seconds and indirect_error_count):
         return []
+    duration = format(stall_seconds, ".3f" if is_short else ".1f")
     return [
-        f"a server's machine was stalled for {stall_seconds:.1f} s, as by an overloaded CPU or "
+        f"a server's machine was stalled for {duration} s, as by an overloaded CPU or "
         "disk, which extended heal windows and can make requests time out"
     ]
 
