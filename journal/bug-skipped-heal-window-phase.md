@@ -1,6 +1,6 @@
 # The phase `heal_window` ended at once
 
-**Found by** CI, in three tests that wait for that phase.
+**Found by** CI, in 15 tests that need that phase.
 
 **How it showed.** The status went from `drain` to `final_audit`, so faults of that phase would have begun a heal window early. The audit itself still waited.
 

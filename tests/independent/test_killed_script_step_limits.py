@@ -72,9 +72,7 @@ def assert_verdict(directory, store, is_killed, expected_verdict):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "is_killed", [False, create_killed_case("TOO_FEW_COPIES ignores operation_timeout")]
-)
+@pytest.mark.parametrize("is_killed", [False, True])
 def test_running_rename_is_no_missing_replica(tmp_path, is_killed):
     assert_verdict(tmp_path, SlowRenameStore(), is_killed, "pass")
 

@@ -370,7 +370,8 @@ class ScriptRecheckQueue:
         earlier_deadline = health.get_heal_deadline(None, ended_only=True)
         actions = {event.action for event in health.get_recent_events(entry.begin_seconds)}
         now = self._faults.get_time()
-        call_deadline = suspect.call_deadline if is_diverged else -math.inf
+        may_be_running = is_diverged or illegal.violation.kind is ViolationKind.TOO_FEW_COPIES
+        call_deadline = suspect.call_deadline if may_be_running else -math.inf
         return _WrongCopy(
             illegal, location, now, event_ids, earlier_deadline, "command" in actions, call_deadline
         )
