@@ -146,12 +146,16 @@ class CheckpointReplicator:
         )
         # A retried swap fails if its first attempt succeeded, so only the value tells.
         current = await self.get_publication()
-        if current.pointer != pointer:
-            return None  # the garbage list stays for this node's next publication
-        current.checkpoint, current.blobs = checkpoint, blobs
+        if current.pointer == pointer:
+            current.checkpoint, current.blobs = checkpoint, blobs
+        else:
+            try:
+                await self.fetch_manifest(current)
+            except (CheckpointLostError, JudgeUnavailableError):
+                return None  # the garbage list stays for this node's next publication
         await asyncio.gather(*map(self._delete_blob, garbage - current.get_blob_names()))
         await retry_until_available(lambda: self._metadata.delete(self._garbage_key))
-        return current
+        return current if current.pointer == pointer else None
 
     async def _upload_file(self, file: StoredFile, blob: str) -> None:
         async with self._slots:
