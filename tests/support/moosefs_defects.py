@@ -7,7 +7,7 @@ from stamphunt.judge.files.identity import (
     make_operation_mask,
     parse_script_path,
 )
-from stamphunt.judge.files.script import TRUNCATE_STEPS
+from stamphunt.judge.files.script import TRUNCATE_STEPS, ZERO_STEP
 
 OPERATIONS = ["append", "write", "truncate", "rename", "replace", "unlink", "directory"]
 _OPERATION_MASK = make_operation_mask(OPERATIONS)
@@ -26,7 +26,7 @@ def is_confirmed_defect(run_id, finding):
     return (
         _is_stale_size(script, finding)
         or _is_stale_size_of_reader(script, path.name, finding)
-        or _is_truncated_data(script_id, script, finding)
+        or _is_truncated_data(script_id, script, path.name, finding)
     )
 
 
@@ -54,7 +54,15 @@ def _is_stale_size(script, finding):
     return any(f"got {count:,} bytes" in finding["summary"] for count in byte_counts)
 
 
-def _is_truncated_data(script_id, script, finding):
+def _is_synced_hole(script, name, finding):
+    """The `expected_stamps` of a slow read may be those of a later state, without the hole."""
+    state, offset = script.states[finding["script"]["synced_step"]], finding["script"]["offset"]
+    inode = state.find_inode(name)
+    runs = () if inode is None else state.get_image(inode).slice_runs(offset, offset + 1)
+    return any(run.step_number == ZERO_STEP for run in runs)
+
+
+def _is_truncated_data(script_id, script, name, finding):
     """truncated_data.py: a hole reads as the bytes from before a truncation to size 0."""
     kind = "lost_write" if finding["source"] == "read_back" else "stale_read"
     if finding["kind"] != kind or not finding["summary"].startswith("A read"):
@@ -63,7 +71,7 @@ def _is_truncated_data(script_id, script, finding):
     is_hole_expected = any(not stamp["sequence"] for stamp in finding["expected_stamps"])
     return (
         bool(sequences)
-        and is_hole_expected
+        and (is_hole_expected or _is_synced_hole(script, name, finding))
         and any(
             step.kind in TRUNCATE_STEPS
             and not step.size
