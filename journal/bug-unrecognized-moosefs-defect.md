@@ -8,6 +8,6 @@ defect of `examples/moosefs/truncated_data.py`.
 
 **Cause.** The test was wrong. It looked for the hole in `expected_stamps`. But the read overlapped steps 14 to 48, and those stamps were of step 23.
 
-**Fix.** The test also looks for the hole in the script's synced state. Its other conditions are unchanged. It costs nothing.
+**Fix.** The test also looks for the hole in the script's synced state. That hole must be in the truncated inode, and the bytes must be the script's own. It costs nothing.
 
 **Test.** That test. The saved finding is recognized now.

@@ -29,8 +29,11 @@ def test_bug_free_store_passes_while_servers_join_and_leave(tmp_path):
         return sorted(run.directory.glob(f"nodes/{server}/files/*/f[0-9]*"))
 
     assert not any(path.read_bytes().strip(b"\0") for path in list_files("server-2"))
-    path = next(path for path in list_files("server-5") if any(path.read_bytes()[:4096]))
+    # The store's restart copies its last writes again. Those are closing probes, as of block 0.
+    offset = 100 * 4096
+    path = next(path for path in list_files("server-5") if any(path.read_bytes()[offset:][:4096]))
     with path.open("r+b") as stream:
+        stream.seek(offset)
         stream.write(b"damage")
     assert run_command("verify", run.directory).returncode == 1
 

@@ -54,12 +54,12 @@ def _is_stale_size(script, finding):
     return any(f"got {count:,} bytes" in finding["summary"] for count in byte_counts)
 
 
-def _is_synced_hole(script, name, finding):
+def _is_synced_hole(script, name, finding, truncated_inode):
     """The `expected_stamps` of a slow read may be those of a later state, without the hole."""
     state, offset = script.states[finding["script"]["synced_step"]], finding["script"]["offset"]
     inode = state.find_inode(name)
-    runs = () if inode is None else state.get_image(inode).slice_runs(offset, offset + 1)
-    return any(run.step_number == ZERO_STEP for run in runs)
+    runs = state.get_image(truncated_inode).slice_runs(offset, offset + 1)
+    return inode == truncated_inode and any(run.step_number == ZERO_STEP for run in runs)
 
 
 def _is_truncated_data(script_id, script, name, finding):
@@ -67,14 +67,22 @@ def _is_truncated_data(script_id, script, name, finding):
     kind = "lost_write" if finding["source"] == "read_back" else "stale_read"
     if finding["kind"] != kind or not finding["summary"].startswith("A read"):
         return False
-    sequences = [run["sequence"] for run in finding["found_stamps"] if run["state"] == "valid"]
+    sequences = [
+        run["sequence"]
+        for run in finding["found_stamps"]
+        if run["state"] == "valid" and run["writer"] == script_id.get_stamp(1).writer
+    ]
     is_hole_expected = any(not stamp["sequence"] for stamp in finding["expected_stamps"])
     return (
         bool(sequences)
-        and (is_hole_expected or _is_synced_hole(script, name, finding))
+        and script_id.get_stamp(1).sequence <= sequences[0]
         and any(
             step.kind in TRUNCATE_STEPS
             and not step.size
+            and (
+                is_hole_expected
+                or _is_synced_hole(script, name, finding, script.find_step_inode(number))
+            )
             and sequences[0] < script_id.get_stamp(number).sequence
             for number, step in enumerate(script.steps[: finding["script"]["synced_step"]], 1)
         )
