@@ -7,6 +7,6 @@
 **Cause.** The test was wrong. In that run, the last write of the file was a closing probe of block 0. When `verify` started the store, the
 primary's recovery copied that block again: the file changed 5 ms after the new epoch, 8 s before the audit, and all copies were equal afterwards.
 
-**Fix.** The test damages block 100, which a closing probe writes only if a write of the load has failed there. That rare case remains. It costs nothing.
+**Fix.** The test damages one block in the middle of a file, without a failed write in the history. No closing probe writes such a block. It costs nothing.
 
 **Test.** That test.
