@@ -124,12 +124,21 @@ def _start_agent(
 def _start_process(function: Callable[..., None], *arguments: object) -> BaseProcess:
     def run_child() -> None:
         set_parent_death_signal(signal.SIGTERM)
+        if os.getppid() != parent_pid:  # it died before that signal was set
+            return
         for number in list_stop_signals():
             signal.signal(number, signal.SIG_DFL)
+        signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
         function(*arguments)
 
+    parent_pid = os.getpid()
     process = multiprocessing.get_context("fork").Process(target=run_child)
-    process.start()
+    # Until the child has reset the inherited handlers, they would discard a stop signal.
+    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, list_stop_signals())
+    try:
+        process.start()
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
     return process
 
 
