@@ -16,13 +16,13 @@ from stamphunt.deployment.stopped_run import mark_as_stopped
 from stamphunt.faults.environment import join_network_namespace
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.model.errors import ConfigurationError
-from stamphunt.model.output_files import CLUSTER_LINK
+from stamphunt.model.output_files import CAMPAIGN_FILE, CLUSTER_LINK
 from stamphunt.model.run import COORDINATOR
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.model.verdict import Verdict
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import Disk
-from stamphunt.runtime.run_directory import get_running_pid, read_spec
+from stamphunt.runtime.run_directory import get_running_pid, list_campaign_runs, read_spec
 from stamphunt.transport.credentials import TOKEN_FILE, Credentials
 from stamphunt.transport.method import RemoteError, RpcError
 
@@ -45,10 +45,7 @@ def read_cluster_status(cluster_file: Path) -> Verdict:
 
 
 def record_fault(location: Path, begin: bool, server: str) -> FaultEvent:
-    run = locate_live_run(location)
-    if run is None:
-        read_spec(location)
-        raise ConfigurationError(f"the run in {location} is not running")
+    run = _require_running_run(location)
     request = protocol.FaultRequest(secrets.token_hex(6), begin, server)
 
     async def call_coordinator(context: NodeContext) -> FaultEvent:
@@ -61,6 +58,25 @@ def record_fault(location: Path, begin: bool, server: str) -> FaultEvent:
                 await asyncio.sleep(0.2)  # the coordinator may be restarting
 
     return query_run(run, call_coordinator)
+
+
+def _require_running_run(location: Path) -> MachineRun:
+    if location.is_file():
+        announced_run, is_running = _locate_announced_run(location)
+        if not is_running:
+            raise ConfigurationError(f"the last run of the cluster in {location} is not running")
+        return announced_run
+    if (location / CAMPAIGN_FILE).exists():
+        paths = [str(path) for path in list_campaign_runs(location) if get_running_pid(path)]
+        raise ConfigurationError(
+            f"{location} is a campaign's directory; name the directory of a running run: "
+            f"{', '.join(paths) or 'none is running'}"
+        )
+    run = locate_live_run(location)
+    if run is None:
+        read_spec(location)
+        raise ConfigurationError(f"the run in {location} is not running")
+    return run
 
 
 def _locate_announced_run(cluster_file: Path) -> tuple[MachineRun, bool]:
