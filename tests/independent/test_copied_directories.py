@@ -102,3 +102,15 @@ def test_clean_accepts_a_moved_directory_on_request(tmp_path, store, directory, 
     assert "--moved" in run_command("clean", copy).stderr
     assert run_command("clean", copy, "--moved").returncode == 0
     assert not list(store.iterdir())
+
+
+def test_moved_directory_becomes_the_original(tmp_path, directory):
+    moved = shutil.copytree(directory, tmp_path / "moved")
+    assert_refusal(run_command("verify", moved, "--moved"), "use that directory")
+    assert_refusal(run_command("verify", moved), "use that directory")
+    shutil.rmtree(directory)
+    assert run_command("verify", moved, "--moved").returncode == 0
+    copy = shutil.copytree(moved, tmp_path / "copy")
+    for arguments in ["verify"], ["verify", "--moved"], ["clean", "--moved"]:
+        assert_refusal(run_command(*arguments, copy), f"is a copy of {moved}")
+    assert run_command("verify", moved).returncode == 0

@@ -92,10 +92,25 @@ def accept_moved_directory(directory: Path) -> None:
     if (directory / LOCK_FILE).exists() and (directory / SPEC_FILE).exists():
         if not (identity := _read_identity(directory)):
             files.write_json(directory / OWNER_FILE, _load_identity(directory))
-        elif identity.inode == directory.stat().st_ino and not files.get_running_pid(directory):
+        elif files.get_running_pid(directory):
+            return
+        elif identity.inode == directory.stat().st_ino:
             # Its last commit may be in a disk image, or on a disk that a fault has wiped.
             check_ownership(directory, spec := files.read_spec(directory))
             remove_commit_marks(directory, spec)
+        else:
+            _transfer_ownership(directory, identity)
+
+
+def _transfer_ownership(directory: Path, identity: _DirectoryIdentity) -> None:
+    """Make `directory` the original, so that its copies are refused, unless it is refused too."""
+    spec = files.read_spec(directory)
+    with contextlib.suppress(ConfigurationError):  # the command reports it, if it uses the store
+        check_ownership(directory, spec)
+        check_generation(directory, spec)
+        current = _create_identity(directory)
+        identity = structs.replace(identity, path=current.path, inode=current.inode)
+        files.write_json(directory / OWNER_FILE, identity)
 
 
 @contextlib.contextmanager
