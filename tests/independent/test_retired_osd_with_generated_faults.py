@@ -1,6 +1,7 @@
-"""The fault generator must not need hooks for a Ceph OSD that is down and out."""
+"""The fault generator must neither start a Ceph OSD that is down and out, nor need its hooks."""
 
 import re
+import subprocess
 
 import pytest
 
@@ -12,8 +13,8 @@ from tests.support.runs import run_command
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the preflight check skips it")
-def test_osd_that_is_down_and_out_needs_no_hooks(request, tmp_path):
+@pytest.mark.parametrize("has_hooks", [False, True])
+def test_osd_that_is_down_and_out_needs_no_hooks(request, tmp_path, has_hooks):
     if not enter_store(request, "cephfs", SERVER_COUNT=4):
         return
     call_store("hook_kill", 1)
@@ -22,7 +23,8 @@ def test_osd_that_is_down_and_out_needs_no_hooks(request, tmp_path):
     hooks = STORE_DIRECTORY / "hooks.toml"
     tables = re.split(r"^(?=\[)", hooks.read_text(), flags=re.M)
     retired_header = re.compile(r"\[servers\.\W?(osd\.)?1\b")
-    hooks.write_text("".join(table for table in tables if not retired_header.match(table)))
+    if not has_hooks:
+        hooks.write_text("".join(table for table in tables if not retired_header.match(table)))
     target = {"adapter": "cephfs", "osd_template": f"{STORE_DIRECTORY}/disk{{id}}"}
     overrides = {"target": target, "fault_generator": {"actions": ["pause"]}}
     path = tmp_path / "scenario.toml"
@@ -30,3 +32,6 @@ def test_osd_that_is_down_and_out_needs_no_hooks(request, tmp_path):
     arguments = "--host-config", hooks, "--output-directory", tmp_path / "run"
     result = run_command("run", path, *arguments)
     assert result.returncode != 2, result.stderr
+    with pytest.raises(subprocess.CalledProcessError):
+        call_store("is_server_running", 1)
+    call_store("is_server_running", 0)

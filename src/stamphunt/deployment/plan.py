@@ -1,6 +1,7 @@
 """Turn a scenario, and optionally a cluster file, into the description of a run."""
 
 import ipaddress
+import itertools
 import secrets
 import socket
 from collections import Counter
@@ -20,6 +21,7 @@ from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.roles import ROLES, Role
 from stamphunt.model.run import METADATA_PROCESS, Endpoint, RunSpec
 from stamphunt.model.scenario import Contract, Scenario
+from stamphunt.model.sides import resolve_sides
 from stamphunt.model.toml_file import InvalidValueError
 from stamphunt.targets.extents import ExtentTarget
 from stamphunt.targets.registry import list_store_services, load_adapter
@@ -108,14 +110,30 @@ def plan_run(
         offset = spec.layout.run_id % (incarnation_limit // 2 + 1)
         spec = structs.replace(spec, incarnation_offset=offset)
     if cluster is not None:
-        return _assign_machines(_allow_unnoticed_outage(spec), cluster)
-    return assign_local_endpoints(
-        structs.replace(
-            spec,
-            machine_indexes={role: [0] * spec.get_node_count(role) for role in ROLES},
-            real_disk_faults=use_real_disk_faults(scenario),
+        spec = _assign_machines(_allow_unnoticed_outage(spec), cluster)
+    else:
+        spec = assign_local_endpoints(
+            structs.replace(
+                spec,
+                machine_indexes={role: [0] * spec.get_node_count(role) for role in ROLES},
+                real_disk_faults=use_real_disk_faults(scenario),
+            )
         )
-    )
+    return structs.replace(spec, retired_servers=_list_retired_servers(spec))
+
+
+def _list_retired_servers(spec: RunSpec) -> tuple[int, ...]:
+    """The plan has them, because a server's machine may be unable to query the store."""
+    scenario = spec.scenario
+    if not (scenario.faults or scenario.fault_generator):
+        return ()
+    names = load_adapter(scenario.target.adapter).list_unused_servers(scenario)
+    indexes = {index for index, name in enumerate(spec.server_names) if name in names}
+    for number, fault in enumerate(scenario.faults if indexes else ()):
+        sides = resolve_sides(spec, fault, f"faults[{number}].sides")
+        nodes = itertools.chain(*sides, ((fault.role, index) for index in fault.nodes))
+        indexes -= {index for role, index in nodes if role == "server"}
+    return tuple(sorted(indexes))
 
 
 def _list_metadata_names(

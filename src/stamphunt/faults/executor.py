@@ -207,8 +207,9 @@ class FaultExecutor:
             *(self._undo_fault(fault) for faults in unfinished.values() for fault in faults)
         )
         for role in ("metadata", "server", "client") if self._has_faults else ():
-            for (node_role, _), victim in self._nodes.items():
-                if node_role == role and not self._has_services:
+            for (node_role, index), victim in self._nodes.items():
+                is_retired = self._spec.is_retired(node_role, index)
+                if node_role == role and not (self._has_services or is_retired):
                     await asyncio.to_thread(victim.start_described_server)
 
     def _get_command_end_time(self) -> float:

@@ -79,7 +79,7 @@ def check_faults(
     for number, fault in enumerate(spec.scenario.faults):
         label = f"faults[{number}] (action={fault.action!r}, role={fault.role!r})"
         sides = resolve_sides(spec, fault, f"faults[{number}].sides")
-        indexes = fault.nodes or range(node_counts[fault.role])
+        indexes = fault.nodes or spec.list_victim_indexes(fault.role)
         named = set(itertools.chain(*sides)) or {(fault.role, index) for index in indexes}
         nodes = [node for node in local_nodes if node in named]
         victims.update(nodes)
@@ -103,6 +103,9 @@ def check_faults(
             obstacles |= {(role, action): text for action, text in item.obstacles.items()}
     _check_data_directories(spec, local_nodes, victims, host_config, has_services)
     _check_victims(spec, sorted(victims), host_config, has_services)
+    for node in local_nodes:
+        if spec.is_retired(*node):
+            _print_note(f"the faults leave out {describe_node(spec, node)}: it holds no data")
     for (role, action), text in obstacles.items():
         _print_note(f"[fault_generator] leaves out {action} on {role} nodes: {text}")
     if spec.scenario.fault_generator is not None and not (spec.metadata_names or machine_index):
@@ -119,7 +122,8 @@ def find_capabilities(
     role: Role = "server",
 ) -> dict[int, ServerCapabilities]:
     """Return what the generator may do to this machine's nodes. Raises ConfigurationError."""
-    indexes = [index for other, index in list_local_nodes(spec, machine_index) if other == role]
+    nodes = list_local_nodes(spec, machine_index)
+    indexes = [node[1] for node in nodes if node[0] == role and not spec.is_retired(*node)]
     if spec.scenario.fault_generator is None or not indexes:
         return {}
     if has_services:

@@ -61,6 +61,9 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     continuation_index: int = 0  # the number of earlier runs on the same files and history
     earlier_contracts: tuple[Contract, ...] = ()  # of those runs; empty in earlier releases
     incarnation_offset: int = 0  # shifts the clients' writer IDs, which are their session IDs
+    # Indexes of the servers that the store had retired at the start, and that no fault names.
+    # The run neither starts them nor draws faults for them.
+    retired_servers: tuple[int, ...] = ()
 
     def get_script_contract(self, continuation_index: int) -> Contract:
         """Return the contract for one run's scripts. A later run cannot add promises to it."""
@@ -81,6 +84,14 @@ class RunSpec(Struct, frozen=True, kw_only=True):
             "coordinator": 1,
             "metadata": len(self.metadata_names),
         }[role]
+
+    def is_retired(self, role: Role, index: int) -> bool:
+        return role == "server" and index in self.retired_servers
+
+    def list_victim_indexes(self, role: Role) -> list[int]:
+        """Return the nodes of `role` that a fault without `nodes` may hit."""
+        indexes = range(self.get_node_count(role))
+        return [index for index in indexes if not self.is_retired(role, index)]
 
     def list_store_machines(self) -> set[int]:
         """Return the machines with a server or a metadata node of the store."""

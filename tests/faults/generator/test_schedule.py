@@ -26,6 +26,14 @@ def list_victims(spec):
     return [event.index for event in simulate_schedule(spec).get_events()]
 
 
+def test_random_victims_exclude_a_retired_server():
+    spec = create_fault_spec({"every": 1, "duration": 0.01}, duration=30)
+    assert set(list_victims(spec)) == {0, 1, 2}
+    assert set(list_victims(structs.replace(spec, retired_servers=(1,)))) == {0, 2}
+    spec = create_fault_spec({"at": 1, "count": 3}, duration=30)
+    assert sorted(list_victims(structs.replace(spec, retired_servers=(1,)))) == [0, 2]
+
+
 def test_occurrences_are_merged_in_time_order_and_end_with_the_load():
     spec = create_fault_spec(
         {"at": 5}, {"every": 12}, {"at": 1, "every": 20}, {"at": 2, "phase": "prefill"}, duration=30

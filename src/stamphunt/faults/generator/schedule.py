@@ -272,8 +272,8 @@ class FaultSchedule:
         if fault.destroys_copies and (damage := _find_unhealed_damage(fault.role, state)):
             return [damage.index]
         seed = f"{self._spec.scenario.seed}/{occurrence.fault_index}/{occurrence.number}"
-        node_count = self._spec.get_node_count(fault.role)
-        return random.Random(seed).sample(range(node_count), fault.count)
+        indexes = self._spec.list_victim_indexes(fault.role)
+        return random.Random(seed).sample(indexes, min(fault.count, len(indexes)))
 
     def _plan_fault(
         self, occurrence: _Occurrence, slot: int, node_index: int, state: StoreState
