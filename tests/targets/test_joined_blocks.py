@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from stamphunt.model.content import make_stamp
-from stamphunt.stamp.blocks import generate_block
+from stamphunt.stamp.blocks import generate_block, identify_bytes
 from stamphunt.targets.block_call import select_read_bytes
 from stamphunt.targets.protocol import BlockStatus, IoBatch, allocate_buffer
 from stamphunt.targets.threaded import ThreadedSession
@@ -147,3 +147,51 @@ async def test_invalid_piece_before_a_failed_call_is_padded(content, expected):
         raise OSError("the repeated read fails")
 
     assert await read_block(SplittingClient(700, generate_contents())) == expected
+
+
+def mark_open_defect(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def fail_after(*contents):
+    yield from contents
+    raise OSError("the next call fails")
+
+
+def flip_bit(data, offset):
+    return data[:offset] + bytes([data[offset] ^ 1]) + data[offset + 1 :]
+
+
+def list_judged_contents(batch):
+    contents = list(batch.further_contents.get(0, {}).values())
+    if batch.statuses[0] == BlockStatus.OK:
+        contents.append(identify_bytes(LAYOUT, 0, batch.buffer.tobytes()))
+    return contents
+
+
+@mark_open_defect("the piece is discarded")
+@pytest.mark.parametrize("reply_count", [1, 2])
+async def test_version_of_a_piece_before_a_failed_call_is_judged(reply_count):
+    batch = await submit_read(SplittingClient(700, fail_after(*[OLD] * reply_count)))
+    assert batch.statuses[0] == BlockStatus.UNKNOWN
+    assert list_judged_contents(batch) == [make_stamp(2, 1)]
+
+
+@mark_open_defect("the last 64 bytes identify no version")
+@pytest.mark.parametrize("offset", [640, 660, 687])
+async def test_flipped_bit_near_the_end_of_a_piece_before_a_failed_call_is_judged(offset):
+    corrupt = flip_bit(NEW, offset)
+    assert await read_block(SplittingClient(700, fail_after(corrupt))) == corrupt
+
+
+@mark_open_defect("the bytes may be the start of another version")
+async def test_flipped_bit_in_the_last_word_of_a_piece_before_a_failed_call_is_judged():
+    assert await read_block(SplittingClient(700, fail_after(flip_bit(NEW, 690)))) is not None
+
+
+@mark_open_defect("a read has two records per block")
+async def test_three_versions_in_the_replies_of_one_read_are_judged():
+    stamps = [make_stamp(2, sequence) for sequence in (1, 2, 3)]
+    stale, *contents = (generate_block(LAYOUT, 0, stamp) for stamp in stamps)
+    batch = await submit_read(SplittingClient(700, [stale, *contents, *[contents[-1]] * 2]))
+    assert sorted(list_judged_contents(batch)) == stamps

@@ -8,8 +8,11 @@ from tests.judge.ordering.test_slow_path import create_log_with_old_writes, drop
 from tests.support.ordering_logs import LogJudge
 
 
-async def list_content_changes(directory, reads, is_host_dropped, fence_seconds=0.08):
-    """`reads` has (host index, whether it returns the unknown write, begin seconds)."""
+async def list_content_changes(directory, reads, is_host_dropped, fence_seconds=0.08, write=None):
+    """`reads` has (host index, whether it returns the unknown write, begin seconds).
+
+    `write` has the begin and end seconds of another write of the block.
+    """
     log, [old_stamp] = create_log_with_old_writes([0])
     writer = log.hosts[1]
     unknown_stamp = writer.add_record(RecordKind.WRITE_UNKNOWN, 0, writer.plan_write(0), 0.06, 0.07)
@@ -22,6 +25,8 @@ async def list_content_changes(directory, reads, is_host_dropped, fence_seconds=
             log.hosts[host_index].add_read(0, stamp, begin, begin + 0.01)
 
     add_reads(read for read in reads if read[2] < 12)
+    if write:
+        writer.add_write(0, *write)
     if is_host_dropped:
         drop_first_host(log)
     else:
@@ -76,3 +81,22 @@ async def test_late_read_is_compared_with_a_read_after_its_arrival(
     tmp_path, is_host_dropped, reads, fence_seconds, expected
 ):
     assert await list_content_changes(tmp_path, reads, is_host_dropped, fence_seconds) == expected
+
+
+@pytest.mark.parametrize(
+    "is_host_dropped",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the write erases the last read"
+            ),
+        ),
+    ],
+)
+async def test_content_change_is_found_if_a_write_precedes_the_late_read(tmp_path, is_host_dropped):
+    reads = [(1, True, 0.1), (0, False, 0.2)]
+    assert await list_content_changes(tmp_path, reads, is_host_dropped, write=(0.3, 0.31)) == [
+        False
+    ]
