@@ -59,7 +59,6 @@ def host(tmp_path, monkeypatch):
     host.writer.close()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every request is marked")
 @pytest.mark.parametrize("mode", ["idle", "reads"])
 def test_steering_change_during_an_override_keeps_the_repetition_of_a_mixed_read(host, mode):
     overrides, now = [LoadOverride((4,), (), mode)], read_raw_time()

@@ -66,6 +66,13 @@ def is_write_step(pattern: int, step: int) -> bool:
     return bool(_WRITE_MASKS[pattern] >> step & 1)
 
 
+def select_inserted_reads(planned: RequestArray) -> NDArray[np.bool_]:
+    """Mark the reads of overrides and the repetitions of mixed reads. No override cancels them."""
+    is_inserted = planned["sequence"] % SEQUENCE_STRIDE == INSERTED_OFFSET
+    mask: NDArray[np.bool_] = is_inserted & (planned["pattern"] == READ)
+    return mask
+
+
 def select_plain_writes(planned: RequestArray) -> NDArray[np.bool_]:
     """Mark the writes that are neither probes nor aimed."""
     is_write = (planned["pattern"] >= WRITE) & (planned["pattern"] < LOCAL_PROBE)

@@ -33,8 +33,7 @@ def apply_overrides(
         mask &= requests.select_plain_writes(upcoming)
         if len(entries) and mask.any():
             upcoming[mask] = planner.aim_writes(upcoming[mask], entries)
-    is_inserted = upcoming["sequence"] % requests.SEQUENCE_STRIDE == requests.INSERTED_OFFSET
-    is_override_read = is_inserted & (upcoming["pattern"] == requests.READ)
+    is_override_read = requests.select_inserted_reads(upcoming)
     for item in (item for item in overrides if item.mode != "burst"):
         for addresses in upcoming["address"], upcoming["address"] + upcoming["count"] - 1:
             mask = _select_copies(table, addresses, item).any(axis=1) & ~is_override_read

@@ -159,7 +159,7 @@ class HostSpools:
     def mark_held_writes(self, held: Int64Array, marks_all: bool = False) -> None:
         """Make the clients abort writes to `held`, unless `scan_slots` returns them first.
 
-        With `marks_all`, that applies to every request.
+        With `marks_all`, that applies to every request that an override can cancel.
         """
         for spool in self.by_writer.values():
             relay_kernels.mark_held_writes(spool.file.arrays, spool.seen_states, held, marks_all)

@@ -24,6 +24,8 @@ from stamphunt.workload.spool.layout import CallDetails, EventArray, SpoolArrays
 
 DAMAGED = -1
 
+_is_inserted_read = subroutine(requests.select_inserted_reads)
+
 
 class ScanTimes(NamedTuple):
     scanned_at: int  # read before the scan
@@ -159,7 +161,7 @@ def mark_held_writes(
         state, request = spool.states[slot], spool.slots[slot]
         if state & layout.STATUS_MASK == layout.PLANNED and state != seen_states[slot]:
             index = np.searchsorted(held, request["address"])
-            request["is_held"] = marks_all or (
+            request["is_held"] = (marks_all and not _is_inserted_read(request)) or (
                 requests.WRITE_COUNTS[request["pattern"]] > 0
                 and index < len(held)
                 and held[index] < request["address"] + request["count"]
