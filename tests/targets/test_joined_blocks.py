@@ -1,16 +1,22 @@
 """A store whose reads always end at the same offset inside a block."""
 
 import asyncio
+import contextlib
 import itertools
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from stamphunt.model.content import make_stamp
-from stamphunt.stamp.blocks import generate_block, identify_bytes
+from stamphunt.model.content import UNREADABLE, make_stamp
+from stamphunt.stamp.blocks import generate_block, identify_bytes, is_mix_of
+from stamphunt.stamp.pieces import pad_invalid_piece
+from stamphunt.targets import control
 from stamphunt.targets.block_call import select_read_bytes
+from stamphunt.targets.control_protocol import PROBE_WRITER, Probe
 from stamphunt.targets.protocol import BlockStatus, IoBatch, allocate_buffer
 from stamphunt.targets.threaded import ThreadedSession
+from stamphunt.targets.wrong_reads import load_wrong_reads
 from tests.support.ordering_logs import LAYOUT
 
 OLD, NEW = (generate_block(LAYOUT, 0, make_stamp(2, sequence)) for sequence in (1, 2))
@@ -169,15 +175,31 @@ def list_judged_contents(batch):
     return contents
 
 
-@mark_open_defect("the piece is discarded")
 @pytest.mark.parametrize("reply_count", [1, 2])
 async def test_version_of_a_piece_before_a_failed_call_is_judged(reply_count):
     batch = await submit_read(SplittingClient(700, fail_after(*[OLD] * reply_count)))
     assert batch.statuses[0] == BlockStatus.UNKNOWN
     assert list_judged_contents(batch) == [make_stamp(2, 1)]
+    assert select_read_bytes(LAYOUT, batch, [make_stamp(2, 2)]) == OLD
 
 
-@mark_open_defect("the last 64 bytes identify no version")
+@pytest.mark.parametrize(("expected_sequence", "is_wrong"), [(1, False), (2, True)])
+async def test_probe_saves_a_stale_piece_before_a_failed_call(
+    tmp_path, expected_sequence, is_wrong
+):
+    context = SimpleNamespace(
+        spec=SimpleNamespace(layout=LAYOUT, continuation_index=0),
+        disk=SimpleNamespace(directory=tmp_path),
+    )
+    stamps = [make_stamp(PROBE_WRITER, sequence) for sequence in (1, expected_sequence)]
+    client = SplittingClient(700, fail_after(generate_block(LAYOUT, 0, stamps[0])))
+    probe = Probe(client_index=0, address=0, stamp=None, expected=stamps[1:])
+    with contextlib.closing(ThreadedSession(client, LAYOUT)) as session:
+        assert (await control._access_block(context, session, probe, 1)).content == UNREADABLE
+    contents = [read.found.content for read in load_wrong_reads(context, should_delete=False)]
+    assert contents == stamps[:is_wrong]
+
+
 @pytest.mark.parametrize("offset", [640, 660, 687])
 async def test_flipped_bit_near_the_end_of_a_piece_before_a_failed_call_is_judged(offset):
     corrupt = flip_bit(NEW, offset)
@@ -195,3 +217,15 @@ async def test_three_versions_in_the_replies_of_one_read_are_judged():
     stale, *contents = (generate_block(LAYOUT, 0, stamp) for stamp in stamps)
     batch = await submit_read(SplittingClient(700, [stale, *contents, *[contents[-1]] * 2]))
     assert sorted(list_judged_contents(batch)) == stamps
+
+
+@pytest.mark.parametrize("length", [40, 100, 512, 530, 541, 544, 550, 700])
+@pytest.mark.parametrize(
+    ("first", "second"), itertools.permutations([0, make_stamp(2, 1), make_stamp(2, 2)], 2)
+)
+def test_padding_keeps_a_legal_mix_legal(length, first, second):
+    blocks = [generate_block(LAYOUT, 0, stamp) for stamp in (first, second)]
+    for offset in range(length):
+        piece = (blocks[0][:offset] + blocks[1][offset:])[:length]
+        padded = pad_invalid_piece(LAYOUT, 0, piece)
+        assert padded is None or is_mix_of(LAYOUT, 0, padded, [first, second]), offset

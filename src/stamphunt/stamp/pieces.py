@@ -54,6 +54,14 @@ def identify_pieces(
     ]
 
 
+def _find_last_stamped_word(piece: bytes) -> int:
+    """Return the offset of the last whole word of `piece` that depends on the version."""
+    offset = len(piece) - len(piece) % _WORD_SIZE - _WORD_SIZE
+    while offset % SECTOR_SIZE < _STAMP_OFFSET:
+        offset -= _WORD_SIZE
+    return offset
+
+
 def pad_invalid_piece(layout: Layout, address: int, piece: bytes) -> bytes | None:
     """Return a block that starts with `piece`, and is a legal mix if `piece` is part of one.
 
@@ -66,6 +74,12 @@ def pad_invalid_piece(layout: Layout, address: int, piece: bytes) -> bytes | Non
         start = max(len(piece) - _TAIL_SIZE, 0)
         if (content := identify_piece(layout, address, start, piece[start:])) is not None:
             return piece + generate_block(layout, address, content)[len(piece) :]
+    with contextlib.suppress(CorruptPieceError):
+        # One word decodes to some version even if it is corrupt, so it must repeat the first one.
+        if (content := identify_piece(layout, address, 0, piece[:_TAIL_SIZE])) is not None:
+            block, start = generate_block(layout, address, content), _find_last_stamped_word(piece)
+            if piece[start:] == block[start : len(piece)]:
+                return piece + block[len(piece) :]
     template = generate_block(layout, address, 1)
     has_wrong_header = any(
         offset % SECTOR_SIZE < _STAMP_OFFSET and value not in (0, template[offset])

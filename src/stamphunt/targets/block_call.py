@@ -7,7 +7,7 @@ import numpy as np
 
 from stamphunt.model.layout import Layout
 from stamphunt.stamp.blocks import generate_block, identify_bytes
-from stamphunt.targets.protocol import IoBatch, Session, allocate_buffer
+from stamphunt.targets.protocol import BlockStatus, IoBatch, Session, allocate_buffer
 
 
 async def call_block(
@@ -32,9 +32,13 @@ async def call_block(
 
 
 def select_read_bytes(layout: Layout, batch: IoBatch, expected: Container[int]) -> bytes:
-    """Return the block to judge. If its pieces had two versions, prefer one not in `expected`."""
+    """Return the block to judge. If its pieces had two versions, prefer one not in `expected`.
+
+    A failed read has one only if `batch.further_contents` has the version of a piece.
+    """
     address, data = batch.addresses.item(0), batch.buffer.tobytes()
     further = batch.further_contents.get(0, {}).get(address)
-    if further is not None and identify_bytes(layout, address, data) in expected:
+    has_failed = batch.statuses[0] != BlockStatus.OK
+    if further is not None and (has_failed or identify_bytes(layout, address, data) in expected):
         return generate_block(layout, address, further)
     return data

@@ -256,6 +256,8 @@ async def _access_block(
     if batch.statuses[0] == BlockStatus.REFUSED:
         raise ConfigurationError("too little space: the store refused a write of one block")
     if batch.statuses[0] != BlockStatus.OK:
+        for content in batch.further_contents.get(0, {}).values():
+            save_read_if_wrong(context, WrongRead(probe, BlockContent(content)))
         return BlockContent(UNREADABLE)
     return identify_content(layout, probe.address, select_read_bytes(layout, batch, probe.expected))
 

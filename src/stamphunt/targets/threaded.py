@@ -198,7 +198,8 @@ class ThreadedSession:
                 block_data = data[block * block_size : (block + 1) * block_size]
                 if block < position // block_size:
                     self._restore_first_piece(request, block, block_data, piece)
-                elif byte_count:  # a later call has failed; the end of the file is reported below
+                # A later call has failed, unless the end of the file is reported below.
+                elif byte_count and not self._add_piece_version(request, block, piece):
                     self._restore_invalid_piece(request, block, block_data, piece)
             if isinstance(times := request.on_complete, TimedCompletion):
                 times.issued_at[index], times.completed_at[index] = issued_at, completed_at
@@ -210,17 +211,21 @@ class ThreadedSession:
         self, request: _QueuedCall, block_index: int, data: memoryview, piece: bytes
     ) -> None:
         """Have `piece`, a short reply, judged too if the repeated read in `data` differs."""
+        if data[: len(piece)] != piece and not self._add_piece_version(request, block_index, piece):
+            data[: len(piece)] = piece
+
+    def _add_piece_version(self, request: _QueuedCall, block_index: int, piece: bytes) -> bool:
+        """Have the version of `piece` judged as a further read. Return False if it is corrupt."""
         from stamphunt.stamp.pieces import CorruptPieceError, identify_piece
 
         batch, index = request.batch, request.request_index
         address = batch.addresses.item(index) + block_index
-        if data[: len(piece)] == piece:
-            return
         try:
             if (content := identify_piece(self._layout, address, 0, piece)) is not None:
                 batch.further_contents.setdefault(index, {}).setdefault(address, content)
         except CorruptPieceError:
-            data[: len(piece)] = piece
+            return False
+        return True
 
     def _restore_invalid_piece(
         self, request: _QueuedCall, block_index: int, data: memoryview, piece: bytes

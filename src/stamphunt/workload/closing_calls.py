@@ -210,7 +210,7 @@ class ClosingCallService:
         if call.is_write:
             self._written_stamps[address] = [operation]
             await append_record(*_WRITE_OUTCOMES.get(status, failure))
-        elif status == BlockStatus.OK:
+        elif status == BlockStatus.OK or (batch.further_contents and not observation):
             data = select_read_bytes(self._layout, batch, self._written_stamps.get(address, []))
             content = identify_bytes(self._layout, address, data)
             payload = data if content < 0 else b""
