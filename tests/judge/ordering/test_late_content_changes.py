@@ -1,11 +1,15 @@
 """Under `regular`, a dropped host's read returns another legal content than the other reads."""
 
+from unittest import mock
+
 import pytest
 
-from stamphunt.judge.results import ContentChange
+from stamphunt.judge.results import ContentChange, Violation
+from stamphunt.model.content import ZEROS
 from stamphunt.model.records import RecordKind
+from tests.judge.ordering.test_ordered_judge import add_other_load
 from tests.judge.ordering.test_slow_path import create_log_with_old_writes, drop_first_host
-from tests.support.ordering_logs import LogJudge
+from tests.support.ordering_logs import LogJudge, ScriptedLog
 
 
 async def list_content_changes(directory, reads, is_host_dropped, fence_seconds=0.08, write=None):
@@ -83,20 +87,72 @@ async def test_late_read_is_compared_with_a_read_after_its_arrival(
     assert await list_content_changes(tmp_path, reads, is_host_dropped, fence_seconds) == expected
 
 
+@pytest.mark.parametrize("is_host_dropped", [False, True])
 @pytest.mark.parametrize(
-    "is_host_dropped",
+    ("reads", "fence_seconds", "write", "expected"),
     [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the write erases the last read"
-            ),
-        ),
+        ([(1, True, 0.1), (0, False, 0.2)], 0.08, (0.3, 0.31), [False]),
+        ([(0, False, 0.1), (1, True, 0.2)], 0.08, (0.3, 0.31), [True]),
+        ([(0, True, 0.1), (0, False, 0.2), (0, False, 0.25)], 0.08, (0.3, 0.31), [False]),
+        ([(1, True, 0.1), (0, True, 0.2)], 0.08, (0.3, 0.31), []),
+        ([(1, True, 0.1), (0, False, 0.2)], 0.15, (0.3, 0.31), []),
+        ([(1, True, 0.1), (0, False, 0.2)], 0.35, (0.3, 0.31), []),
+        ([(1, True, 0.1), (0, False, 0.2)], None, (0.3, 0.31), []),
+        ([(1, True, 0.1), (0, False, 0.2)], 0.08, (0.09, 0.31), []),
+        ([(1, True, 0.1), (0, False, 0.2)], 0.08, (0.205, 0.31), []),
     ],
 )
-async def test_content_change_is_found_if_a_write_precedes_the_late_read(tmp_path, is_host_dropped):
+async def test_late_read_is_compared_although_a_write_precedes_its_arrival(
+    tmp_path, is_host_dropped, reads, fence_seconds, write, expected
+):
+    changes = await list_content_changes(tmp_path, reads, is_host_dropped, fence_seconds, write)
+    assert changes == expected
+
+
+@pytest.mark.parametrize("is_writer_fenced", [False, True])
+async def test_write_without_an_outcome_excuses_the_change_of_a_late_read(
+    tmp_path, is_writer_fenced
+):
+    log = ScriptedLog(host_count=3)
+    dropped, other, lost = log.hosts
+    unknown_stamp = other.add_record(RecordKind.WRITE_UNKNOWN, 0, other.plan_write(0), 0.01, 0.02)
+    other.add_record(RecordKind.WRITE_FENCED, 0, unknown_stamp, 0.01, 0.03)
+    log.ship_records(0.04)
+    add_other_load(log, other, 0.045)
+    log.ship_records(0.05)
+    lost.plan_write(0)  # in a page that has no other record of the block
+    log.hosts.remove(lost)
+    add_other_load(log, other, 0.06)
+    log.ship_records(0.08)
+    other.add_read(0, unknown_stamp, 0.1, 0.11)
+    dropped.add_read(0, ZEROS, 0.2, 0.21)
+    log.add_control(RecordKind.HOST_DROPPED, 0.3, content=2)
+    if is_writer_fenced:
+        log.add_control(RecordKind.WRITER_FENCED, 0.4, content=lost.writer)
+    drop_first_host(log)
+    other.add_write(0, 11.3, 11.31)
+    log.ship_records(11.5, 11.75, 12)
+    judge = LogJudge(log.finish_log(13), tmp_path, "regular")
+    assert [item async for part in judge.ordered.apply_records(judge.log) for item in part] == []
+
+
+async def test_lost_write_in_a_late_read_is_not_also_a_content_change(tmp_path):
+    log, [stamp] = create_log_with_old_writes([0])
+    log.hosts[1].add_read(0, stamp, 0.1, 0.11)
+    log.hosts[0].add_read(0, ZEROS, 0.2, 0.21)
+    log.hosts[1].add_write(0, 0.3, 0.31)
+    drop_first_host(log)
+    judge = LogJudge(log.finish_log(13), tmp_path, "regular")
+    events = [item async for part in judge.ordered.apply_records(judge.log) for item in part]
+    assert [type(event) for event in events] == [Violation]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any write may be that writer's")
+async def test_late_read_of_a_rewritten_block_is_compared_after_a_writer_fence(tmp_path):
+    def drop_host_and_fence_a_writer(log, drop_host=drop_first_host):
+        drop_host(log)
+        log.add_control(RecordKind.WRITER_FENCED, 11.3, content=9)
+
     reads = [(1, True, 0.1), (0, False, 0.2)]
-    assert await list_content_changes(tmp_path, reads, is_host_dropped, write=(0.3, 0.31)) == [
-        False
-    ]
+    with mock.patch(f"{__name__}.drop_first_host", drop_host_and_fence_a_writer):
+        assert await list_content_changes(tmp_path, reads, True, write=(0.3, 0.31)) == [False]

@@ -64,7 +64,9 @@ class LogReader:
     async def find_stamp_pages(self, stamps: Collection[int]) -> set[int]:
         return set(await self.run_lookup(self.index.find_stamp_pages, stamps))
 
-    async def find_writer_pages(self, writers: Collection[int], log_position: int) -> set[int]:
+    async def find_writer_pages(
+        self, writers: Collection[int] | None, log_position: int
+    ) -> set[int]:
         return set(await self.run_lookup(self.index.find_writer_pages, writers, log_position))
 
     async def read_entries(self, pages: Iterable[int], select: EntryFilter) -> RecordArray:

@@ -121,18 +121,28 @@ def _split_window(window: RecordArray, late: RecordArray, legal: BlockValues) ->
     )
 
 
+def _get_first_page(late: RecordArray) -> int:
+    return max(int(late["start_position"].min()) // PAGE_RECORDS - _PAGES_BEFORE_WINDOW, 0)
+
+
+async def read_window(reader: LogReader, late: RecordArray) -> RecordArray:
+    """Return the timed entries, one per block, around the calls of `late`: one row per block."""
+    first_page = _get_first_page(late)
+    end_page = min((reader.end_position - 1) // PAGE_RECORDS + 1, first_page + _MAX_WINDOW_PAGES)
+    reader.has_skipped_pages = end_page * PAGE_RECORDS < reader.end_position
+    pages = {*range(first_page, end_page), *(late["log_position"] // PAGE_RECORDS).tolist()}
+    return await reader.read_entries(pages, _WindowFilter(late).select_entries)
+
+
 async def collect_entries(
-    layout: Layout, reader: LogReader, late: RecordArray, legal: BlockValues
+    layout: Layout, reader: LogReader, entries: RecordArray, late: RecordArray, legal: BlockValues
 ) -> RecordArray:
     """Return one entry per block for the writes and the read results that are replayed.
 
     `late` has one row per block, and `legal` the stamps that the judge allows for those blocks.
+    `entries` is the result of `read_window`.
     """
-    first_page = max(int(late["start_position"].min()) // PAGE_RECORDS - _PAGES_BEFORE_WINDOW, 0)
-    end_page = min((reader.end_position - 1) // PAGE_RECORDS + 1, first_page + _MAX_WINDOW_PAGES)
-    reader.has_skipped_pages = end_page * PAGE_RECORDS < reader.end_position
-    pages = {*range(first_page, end_page), *(late["log_position"] // PAGE_RECORDS).tolist()}
-    entries = await reader.read_entries(pages, _WindowFilter(late).select_entries)
+    first_page = _get_first_page(late)
     window = await asyncio.to_thread(_split_window, entries, late, legal)
 
     reads = concatenate_rows([window.unjudged_reads, window.dependent_reads])

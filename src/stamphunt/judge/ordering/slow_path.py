@@ -13,12 +13,13 @@ import numpy as np
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.operation_index.log_reader import LogReader, expand_blocks
 from stamphunt.judge.ordering import hash_table, sorting
-from stamphunt.judge.ordering.late_changes import find_content_changes
+from stamphunt.judge.ordering.late_changes import find_content_changes, find_overwritten_changes
 from stamphunt.judge.ordering.replay_entries import (
     RESULT_KINDS,
     BlockValues,
     collect_entries,
     get_operations,
+    read_window,
 )
 from stamphunt.judge.ordering.rows import concatenate_rows, select_rows
 from stamphunt.judge.ordering.stage_state import EVENT_DTYPE, WRITER_DTYPE
@@ -53,7 +54,8 @@ async def judge_late_outcomes(
     addresses = np.unique(late["address"])
     states = judge.get_block_states(addresses)
     legal = BlockValues(np.repeat(addresses, np.diff(states.offsets)), states.stamps)
-    entries = await collect_entries(judge.layout, reader, late, legal)
+    window = await read_window(reader, late)
+    entries = await collect_entries(judge.layout, reader, window, late, legal)
     events = await _insert_payloads(
         reader, await asyncio.to_thread(create_events, entries, position)
     )
@@ -67,7 +69,9 @@ async def judge_late_outcomes(
     contents = late["content"][lacks_bytes & (late["content"] < 0)]
     for content, read_count in Counter(contents.tolist()).items():
         judge.admit_missing_bytes(replay, content, read_count)
-    return result._replace(changes=tuple(await find_content_changes(judge, reader, late, states)))
+    changes = await find_content_changes(judge, reader, late, states)
+    changes += await find_overwritten_changes(judge, reader, window, late, states)
+    return result._replace(changes=tuple(changes))
 
 
 def _replay_events(
