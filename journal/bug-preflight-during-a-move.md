@@ -8,6 +8,9 @@
 
 **Fix.** A set-up error persists, so each problem has its own deadline, from the time when it was first seen.
 
+That was not enough. An independent tester (a model) alternated the goal of MooseFS files between 3 and 4, and 3 of 5 starts were refused:
+two brief lacks of one copy, 10 s apart, counted as one. So a block that was correct on all its servers once is no longer a set-up error.
+
 **Cost.** A refusal can take longer if another block's copy lags first.
 
 **Test.** `test_preflight_check_refuses_only_a_persistent_lack_of_copies` in `tests/coordinator/test_simulated_placement.py`.

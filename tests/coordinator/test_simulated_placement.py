@@ -114,8 +114,11 @@ def test_undecided_reply_rules_out_pass_after_a_complete_audit():
         assert "a reply is legal only if" in report.reasons[0]
 
 
-def move_probe_extent_at_replication_deadline():
-    """One copy is away until shortly before the deadline, and another from then until after it."""
+def move_probe_extent_at_replication_deadline(moves_again):
+    """One copy is away until shortly before the deadline, and another from then until after it.
+
+    With `moves_again`, the first extent lacks a copy at the deadline too.
+    """
     find_problem, numbers = Preflight._find_replica_problem, itertools.count()
 
     async def move_and_find(preflight, *arguments):
@@ -124,16 +127,20 @@ def move_probe_extent_at_replication_deadline():
             first, *_, last = (g for g in store.groups.values() if g.name.endswith("/probe"))
             store._move_copy(first, None)
             store.call_later(0.5 * HEAL_WINDOW, store._move_copy, last, None)
+            if moves_again:
+                store.call_later(0.95 * HEAL_WINDOW, store._move_copy, first, None)
         return await find_problem(preflight, *arguments)
 
     Preflight._find_replica_problem = move_and_find
 
 
-def test_preflight_check_refuses_only_a_persistent_lack_of_copies():
+@pytest.mark.parametrize("moves_again", [False, True])
+def test_preflight_check_refuses_only_a_persistent_lack_of_copies(moves_again):
     cases = [
         Case(0, StoreBehavior("chunks", move_seconds=seconds), has_files=False, follow_ups=())
         for seconds in (0.7 * HEAL_WINDOW, 3 * HEAL_WINDOW)
     ]
-    transient, persistent = run_cases(cases, move_probe_extent_at_replication_deadline, 2)
+    variant = partial(move_probe_extent_at_replication_deadline, moves_again)
+    transient, persistent = run_cases(cases, variant, 2)
     assert (transient.report.outcome, transient.stop_reasons) == ("pass", [])
     assert "the store names 2 servers" in persistent.stop_reasons[0]

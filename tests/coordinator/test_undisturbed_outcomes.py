@@ -5,7 +5,7 @@ from msgspec import structs
 
 from stamphunt.coordinator.undisturbed_outcomes import ErrorCounter, UndisturbedOutcomes
 from stamphunt.model.evidence import OutcomeCounts
-from stamphunt.model.fault_event import FaultEvent
+from stamphunt.model.fault_event import CHECKER_PROCESS_DETAIL, FaultEvent
 from stamphunt.model.health import ReplicaSetHealth
 from stamphunt.workload.messages import FailedBlocks
 from tests.support.nodes import create_spec
@@ -83,3 +83,23 @@ def test_long_stalls_cannot_excuse_the_whole_load(period_seconds, is_limited):
         counter.add_interval(seconds, seconds + 1, FAILURE.counts, [FAILURE])
     limited_count = counter.count_indirect_errors() + counter.outside_faults.total.writes_failed
     assert (limited_count == 120) == is_limited and limited_count > 0
+
+
+@pytest.mark.parametrize(
+    ("action", "detail", "indirect_count"),
+    [("pause", "", 2), ("pause", CHECKER_PROCESS_DETAIL, 0), ("kill", "", 0)],
+)
+def test_errors_while_another_mount_is_paused_are_indirect(action, detail, indirect_count):
+    """The mount may hold locks of the store. The calls that waited for them time out later."""
+    health = ReplicaSetHealth(1, {})
+    counter = ErrorCounter(SPEC, health, has_shared_metadata=False)
+    times = {"begin_seconds": 20, "heal_window_seconds": 100}
+    fault = FaultEvent(id="1", node="", action=action, role="client", index=1, **times)
+    fault = structs.replace(fault, detail=detail)
+    events = {20: fault, 50: structs.replace(fault, end_seconds=50)}
+    for seconds in 10, 20, 40, 50, 90:
+        if seconds in events:
+            health.apply_event(events[seconds])
+        counter.add_interval(seconds, seconds + 1, FAILURE.counts, [FAILURE])
+    assert counter.count_indirect_errors() == indirect_count
+    assert counter.outside_faults.total.writes_failed == 5 - indirect_count

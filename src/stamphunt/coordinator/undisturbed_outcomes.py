@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from stamphunt.agent.protocol import MAX_UNNOTICED_OUTAGE_SECONDS
 from stamphunt.model.evidence import OutcomeCounts
-from stamphunt.model.fault_event import STALL_ACTION, FaultEvent
+from stamphunt.model.fault_event import CHECKER_PROCESS_DETAIL, STALL_ACTION, FaultEvent
 from stamphunt.model.health import ReplicaSetHealth
 from stamphunt.model.roles import Role
 from stamphunt.model.run import RunSpec, select_metadata_machines
@@ -114,7 +114,8 @@ class UndisturbedOutcomes:
 
 class ErrorCounter:
     """Errors are indirect around a short stall, around long stalls that leave too few other calls,
-    and during a fault of another server with `has_shared_metadata`. They have their own limit.
+    during a fault of another server with `has_shared_metadata`, and while another mount is paused,
+    which may hold locks of the store. They have their own limit.
     """
 
     def __init__(self, spec: RunSpec, health: ReplicaSetHealth, has_shared_metadata: bool) -> None:
@@ -124,6 +125,7 @@ class ErrorCounter:
         self._outside_own_faults = UndisturbedOutcomes(spec, has_shared_metadata=False)
         self._including_stalls = UndisturbedOutcomes(spec, has_shared_metadata=False)
         self._long_stall_ids: set[str] = set()  # at most _REPEATED_STALL_COUNT
+        self._mount_pause_ends: dict[str, float] = {}  # by event ID, while it can fail a call
         self.outside_faults = UndisturbedOutcomes(spec, has_shared_metadata)
 
     def add_interval(
@@ -140,7 +142,13 @@ class ErrorCounter:
         deadline = health.compute_deadline(None, health.get_last_fault_end(None), self._timeout)
         if deadline > -math.inf:
             deadline = max(deadline, health.get_heal_deadline(None)) + REPORT_DELAY_SECONDS
-        if not self._has_shared_metadata or deadline <= begin_seconds:
+        self._mount_pause_ends = {
+            event_id: seconds
+            for event_id, seconds in self._mount_pause_ends.items()
+            if seconds + self._timeout + REPORT_DELAY_SECONDS > begin_seconds
+        }
+        has_server_fault = self._has_shared_metadata and deadline > begin_seconds
+        if not (has_server_fault or self._mount_pause_ends):
             self.outside_faults.add_interval(begin_seconds, end_seconds, counts, failures)
         for event in health.list_changes(self._revision):
             if event.action != STALL_ACTION:
@@ -151,6 +159,9 @@ class ErrorCounter:
                 if len(self._long_stall_ids) < _REPEATED_STALL_COUNT:
                     self._long_stall_ids.add(event.id)
             self.outside_faults.add_event(event)
+            is_client_pause = (event.role, event.action) == ("client", "pause")
+            if is_client_pause and event.detail != CHECKER_PROCESS_DETAIL:
+                self._mount_pause_ends[event.id] = event.end_seconds or math.inf
         self._revision = health.revision
 
     def _can_fail_calls(self, stall: FaultEvent) -> bool:

@@ -196,8 +196,8 @@ def _list_load_shortfalls(
     if load.indirect_error_count > limits.max_unchecked_fraction * call_count:
         yield (
             f"{load.indirect_error_count:,} block reads and writes on servers without a fault "
-            "failed or timed out during short stalls, repeated long ones or faults of other "
-            "servers, which exceeds "
+            "failed or timed out during short stalls, repeated long ones, pauses of other mounts "
+            "or faults of other servers, which exceeds "
             f"verdict.max_unchecked_fraction = {limits.max_unchecked_fraction}"
         )
     read_limit = scenario.audit.max_abandoned_read_fraction

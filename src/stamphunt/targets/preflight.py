@@ -250,9 +250,10 @@ class Preflight:
         loop = asyncio.get_running_loop()
         start_time, window = loop.time(), self._spec.contract.heal_window
         first_seconds: dict[_ReplicaProblem, float] = {}  # a move may begin at any time
+        suspects = set(expected_contents)
         while True:
             elapsed_seconds, damaged = loop.time() - start_time, list[WrongContent]()
-            problem = await self._find_replica_problem(expected_contents, damaged)
+            problem = await self._find_replica_problem(expected_contents, damaged, suspects)
             if problem:
                 age_seconds = elapsed_seconds - first_seconds.setdefault(problem, elapsed_seconds)
                 if age_seconds >= min(window, _MAX_REPLICATION_SECONDS):
@@ -285,9 +286,12 @@ class Preflight:
                     )
 
     async def _find_replica_problem(
-        self, expected_contents: dict[int, int], damaged: list[WrongContent]
+        self, expected_contents: dict[int, int], damaged: list[WrongContent], suspects: set[int]
     ) -> _ReplicaProblem | None:
-        """Return a set-up error. Add the wrong copies that no set-up explains to `damaged`."""
+        """Return a set-up error. Add the wrong copies that no set-up explains to `damaged`.
+
+        A set-up error persists, so an address without one is removed from `suspects` for good.
+        """
         extents = await self.locate_addresses(list(expected_contents))
         extent_blocks = await self.placements.get_extent_blocks()
         probes = [
@@ -302,6 +306,7 @@ class Preflight:
             for probe, found in results
             if ZEROS != found.content == expected_contents[probe.address]
         }
+        problems = []
         for probe, found in results:
             content, expected = found.content, expected_contents[probe.address]
             is_legal = self._is_legal(content, [expected, *self._resent_stamps])
@@ -310,19 +315,24 @@ class Preflight:
             # Shards and stripes leave holes, short files and misplaced blocks on such a server.
             is_damage = content > 0 or (content < 0 and get_defect(content) <= Defect.CORRUPT)
             if not (is_damage and probe.server_index in confirmed_servers):
-                return _ReplicaProblem(probe.address, self._describe_mismatch(probe, content))
+                text = self._describe_mismatch(probe, content)
+                problems.append(_ReplicaProblem(probe.address, text))
+                continue
             name = self.placements.registry.get_name(probe.server_index)
             damaged.append(WrongContent(probe.address, [expected], found, server_name=name))
         for address, extent in extents.items():
             is_written = expected_contents[address] != ZEROS
             replica_count = self._spec.contract.replica_count
             if extent_blocks and is_written and len(extent.servers) < replica_count:
-                return _ReplicaProblem(
-                    address,
+                text = (
                     f"the store names {len(extent.servers)} servers for a block that was just "
                     f"written (state {extent.state.name}), but contract.replica_count is "
-                    f"{replica_count}; see the client host's log",
+                    f"{replica_count}; see the client host's log"
                 )
+                problems.append(_ReplicaProblem(address, text))
+        suspects.intersection_update(problem.address for problem in problems)
+        if suspects:
+            return next(problem for problem in problems if problem.address in suspects)
         if extent_blocks and probes:
             # A server that holds none of the sample must at least have its storage.
             await gather_results(
