@@ -95,7 +95,7 @@ def delay_confirmations():
     report_replicas = Comparator._report_replicas
 
     async def report_later(comparator, extent_map, found, is_wrong, *arguments):
-        await asyncio.sleep(4.0 * is_wrong.any())
+        await asyncio.sleep(4.0 * bool(is_wrong.any()))
         return await report_replicas(comparator, extent_map, found, is_wrong, *arguments)
 
     Comparator._report_replicas = report_later

@@ -133,6 +133,7 @@ class Auditor:
 
     async def repeat_final_audit(self) -> None:
         """Call after the last access to the store, and again after each later fault."""
+        await self._recheck.confirmations.finish_calls()
         await self._recheck.unreported.judge_copies()
         previous = self._repetition or self._final
         self._audited_fault_times = self._get_fault_times()

@@ -11,7 +11,7 @@ from msgspec import DecodeError
 
 from stamphunt.metadata.store import MetadataUnavailableError
 from stamphunt.model.arrays import Int64Array
-from stamphunt.model.placement import LocatedExtent, Placement, compute_extent
+from stamphunt.model.placement import ExtentState, LocatedExtent, Placement, compute_extent
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.shared_call import SharedCall
@@ -30,6 +30,7 @@ _CALL_TIMEOUT_SECONDS = service.POLL_SECONDS + 3.0
 _FIRST_QUERY_TIMEOUT_SECONDS = 15.0
 _MAX_QUERY_TIMEOUT_SECONDS = 1800.0
 _HOSTS_PER_QUERY = 3
+_MAX_UNKNOWN_EXTENTS = 1 << 16
 _NO_EXTENTS: Int64Array = np.zeros(0, np.int64)
 
 
@@ -51,10 +52,12 @@ class PlacementClient:
         self._query_table_once = SharedCall(self._query_table)
         self.registry = ServerRegistry(context)  # has every server of the results so far
         self._failure_time = -math.inf  # of the event loop
+        self._unknown_times: dict[int, float] = {}  # by extent: of its last UNKNOWN answer
 
-    def has_failed_within(self, seconds: float) -> bool:
-        """Return whether a query of this process has failed in the last `seconds`."""
-        return asyncio.get_running_loop().time() - self._failure_time <= seconds
+    def has_failed_within(self, seconds: float, extent: int) -> bool:
+        """Return whether a query has failed or left `extent` UNKNOWN in the last `seconds`."""
+        failure_time = max(self._failure_time, self._unknown_times.get(extent, -math.inf))
+        return asyncio.get_running_loop().time() - failure_time <= seconds
 
     async def get_extent_blocks(self) -> int:
         """Return the extent length of an ExtentTarget, or 0 for an adapter that has a table."""
@@ -71,6 +74,7 @@ class PlacementClient:
         for start in range(0, len(extent_numbers), EXTENTS_PER_QUERY):
             page = extent_numbers[start : start + EXTENTS_PER_QUERY]
             extents += await self._run_query(service.LOCATE_EXTENTS, page)
+        self._record_unknown_extents(extent_numbers, extents)
         await self._load_servers({extent.servers for extent in extents})
         return extents
 
@@ -81,6 +85,15 @@ class PlacementClient:
             return (await self.locate_extents(np.array([number])))[0]
         placement = await self.query_placement()
         return LocatedExtent(tuple(sorted(set(placement.get_servers(address)))))
+
+    def _record_unknown_extents(self, numbers: Int64Array, extents: list[LocatedExtent]) -> None:
+        """Above the limit, the UNKNOWN answers count as one failure for all extents."""
+        now = asyncio.get_running_loop().time()
+        for number, extent in zip(numbers.tolist(), extents, strict=True):
+            if extent.state == ExtentState.UNKNOWN:
+                self._unknown_times[number] = now
+        if len(self._unknown_times) > _MAX_UNKNOWN_EXTENTS:
+            self._failure_time, self._unknown_times = now, {}
 
     async def _query_table(self) -> Placement:
         """An unchanged table is not decoded again, and stays the same object."""

@@ -116,7 +116,6 @@ def return_copy_and_keep_its_file():
     replace_moves(move_group)
 
 
-@mark_open_defect("an UNKNOWN_EXTENT answer voids the comparison")
 @pytest.mark.parametrize("has_cached_reads", [True, False])
 @pytest.mark.parametrize("anchor", ["damage", "load"])
 def test_deadline_is_enforced_while_the_adapter_answers_unknown_extent(anchor, has_cached_reads):
@@ -130,10 +129,7 @@ def test_deadline_is_enforced_while_the_adapter_answers_unknown_extent(anchor, h
 
 @pytest.mark.parametrize(
     "moves",
-    [
-        partial(replace_moves, return_copy_with_same_version),
-        pytest.param(delay_confirmations, marks=mark_open_defect("it counts as no failed query")),
-    ],
+    [partial(replace_moves, return_copy_with_same_version), delay_confirmations],
     ids=["query_during_outage", "query_after_outage"],
 )
 def test_copy_that_returns_while_the_adapter_answers_unknown_extent_is_no_finding(moves):
@@ -142,7 +138,6 @@ def test_copy_that_returns_while_the_adapter_answers_unknown_extent_is_no_findin
     assert report.outcome == "pass", report
 
 
-@mark_open_defect("the end of the load cancels the comparisons that wait for a query")
 @pytest.mark.parametrize("is_judge_paused", [False, True])
 def test_deadline_is_enforced_if_a_placement_outage_outlasts_the_load(is_judge_paused):
     pause = TimedFault("damage", 0.6, "pause", "judge-0", seconds=4.0)
@@ -151,7 +146,6 @@ def test_deadline_is_enforced_if_a_placement_outage_outlasts_the_load(is_judge_p
     assert run_with_stale_copy(faults, TIMELY_WINDOWS).outcome == "pass"
 
 
-@mark_open_defect("the pass loop waits for the placement query of an idle read")
 def test_passes_continue_while_an_idle_read_waits_for_a_placement_query():
     faults = [TimedFault("load", 1.6, "placement_outage", seconds=7.0)]
     assert_failed(run_with_stale_copy(faults, LATE_WINDOWS, add_harmless_idle_read))

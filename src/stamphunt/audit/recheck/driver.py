@@ -10,6 +10,7 @@ import logging
 import math
 from collections import deque
 from collections.abc import Sequence
+from functools import partial
 from typing import NoReturn
 
 import numpy as np
@@ -19,6 +20,7 @@ from stamphunt.audit.evidence.investigator import Investigator
 from stamphunt.audit.extent_map import Servers
 from stamphunt.audit.recheck import protocol
 from stamphunt.audit.recheck.confirmation import OverdueBlocks
+from stamphunt.audit.recheck.pending_confirmations import PendingConfirmations
 from stamphunt.audit.recheck.protocol import (
     MAX_PASS_DELAY_SECONDS,
     IdleRead,
@@ -41,7 +43,6 @@ from stamphunt.model.arrays import Int64Array
 from stamphunt.model.fault_event import collect_servers
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.exemptions import count_exemption
-from stamphunt.runtime.tasks import gather_results
 from stamphunt.targets.placement_cache import get_placement_cache
 from stamphunt.transport.method import RpcError
 
@@ -50,7 +51,6 @@ logger = logging.getLogger(__name__)
 _SAVE_INTERVAL_SECONDS = 2.0
 _MAX_GENERATION_INTERVAL_SECONDS = 0.5  # by which a write's heal deadline can be enforced late
 _MAX_EXPIRED_GENERATIONS = 2048
-_PLACEMENT_TIMEOUT_SECONDS = 300.0
 _MAX_SAVED_GENERATIONS = 16
 _MAX_UNSENT_BLOCKS = 1 << 18
 _MAX_REQUEUED_BLOCKS = 1 << 16  # of all shards, after their queues were lost
@@ -109,7 +109,8 @@ class RecheckDriver:
         )
         self.comparator = Comparator(environment, self.late_heals)
         # Unlike the final audit, these cannot repeat a read: a late heal erases what it has found.
-        comparator = Comparator(environment, self.late_heals, _PLACEMENT_TIMEOUT_SECONDS)
+        self.confirmations = PendingConfirmations(context)
+        comparator = Comparator(environment, self.late_heals, self.confirmations)
         self._overdue = OverdueBlocks(environment, comparator, self._dismissed.add_blocks)
         self.unreported = UnreportedWriteWatch(environment, comparator, self.late_heals)
         self._generations: deque[Generation] = deque()
@@ -158,6 +159,7 @@ class RecheckDriver:
                 group.create_task(scrubber.run(is_loading))
                 group.create_task(self._overdue.run())
                 group.create_task(self.unreported.run())
+                group.create_task(self.confirmations.run())
                 for shard in environment.judges.shards:
                     group.create_task(self._read_during_late_passes(shard))
             while True:
@@ -218,7 +220,7 @@ class RecheckDriver:
                 await self._dispatch_due_blocks(shard, reply, settled)
                 self._overdue.start_round()
                 if reply.idle_reads:
-                    await self._record_idle_reads(reply.idle_reads)
+                    self._record_idle_reads(reply.idle_reads)
                 if is_new_queue and self._follows_writes:
                     try:
                         await self._requeue_blocks(shard, previous)
@@ -239,21 +241,14 @@ class RecheckDriver:
                     with contextlib.suppress(RpcError):
                         blocks.remove_blocks(await self.unreported.read_blocks(due, generation))
 
-    async def _record_idle_reads(self, reads: list[IdleRead]) -> None:
+    def _record_idle_reads(self, reads: list[IdleRead]) -> None:
+        """A confirmation can wait for minutes for a placement query, so no pass awaits it."""
         generations = [*self._expired_generations, *self._generations]
-        try:
-            await gather_results(
-                self.unreported.record_idle_read(read, generation)
-                for read in reads
-                if (
-                    generation := self._search_generations(
-                        generations, read.location.servers, read.seconds
-                    )
-                )
-            )
-        except RpcError as error:
-            logger.warning("cannot confirm the reads between two passes: %s", error)
-            count_exemption(self._environment.context, UncheckedReason.UNKNOWN_LOCATION)
+        for read in reads:
+            servers = read.location.servers
+            if generation := self._search_generations(generations, servers, read.seconds):
+                call = partial(self.unreported.record_idle_read, read, generation)
+                self.confirmations.add_call(call)
 
     async def _dispatch_due_blocks(
         self, shard: int, reply: PassReply, settled: Generation | None

@@ -29,12 +29,13 @@ from stamphunt.audit.scheduler.environment import (
 from stamphunt.audit.scheduler.late_heals import LateHealWatch
 from stamphunt.audit.scope import NO_ADDRESSES, merge_addresses
 from stamphunt.audit.worker.observation import BlockHistory, Observation
+from stamphunt.audit.worker.sources import BlockContents
 from stamphunt.judge.operation_index.operations import MAX_STAMPS
 from stamphunt.judge.ordering.proof import compute_order_proof
 from stamphunt.judge.protocol import GET_OPERATIONS, GET_WRITES_SINCE
 from stamphunt.judge.results import BlockStates
 from stamphunt.model.accounting import UncheckedReason
-from stamphunt.model.arrays import Int64Array
+from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.content import MISSING, PREFILL_STAMP, UNREADABLE, ZEROS, make_stamp
 from stamphunt.model.findings import Operation
 from stamphunt.runtime.exemptions import count_exemption
@@ -137,7 +138,12 @@ class UnreportedWriteWatch:
 
         async def read_extents(extent_map: ExtentMap) -> None:
             held = addresses[extent_map.extent_group.contains(addresses)]
-            found, is_due = await self._comparator.read_due_copies(extent_map, held, generation)
+            record = partial(record_copies, extent_map, held)
+            await self._comparator.read_due_copies(extent_map, held, generation, record)
+
+        async def record_copies(
+            extent_map: ExtentMap, held: Int64Array, found: BlockContents, is_due: BoolArray
+        ) -> None:
             contents = found.contents
             is_unhealed = select_unhealed(contents.T)
             mask = is_due.any(axis=0) & is_unhealed

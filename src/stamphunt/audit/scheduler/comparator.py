@@ -12,14 +12,19 @@ import asyncio
 import contextlib
 import math
 import secrets
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field, replace
-from typing import NamedTuple
+from functools import partial
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from msgspec import structs
 
 from stamphunt.audit.extent_map import ExtentMap
+from stamphunt.audit.recheck.pending_confirmations import (
+    CONFIRMATION_TIMEOUT_SECONDS,
+    PendingConfirmations,
+)
 from stamphunt.audit.scanner.late_reads import RELEASE_READS
 from stamphunt.audit.scheduler.environment import AuditEnvironment, Generation
 from stamphunt.audit.scheduler.late_heals import LateHealWatch
@@ -38,10 +43,13 @@ from stamphunt.model.accounting import UncheckedReason
 from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.content import MISSING, UNREADABLE, ZEROS
 from stamphunt.model.health import Indexes
+from stamphunt.model.placement import ExtentState
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.runtime.exemptions import count_exemption
 from stamphunt.targets.placement_client import PlacementClient, PlacementUnavailableError
 from stamphunt.transport.method import RpcError
+
+Result = TypeVar("Result")
 
 _RELEASE_TIMEOUT_SECONDS = 3.0
 _MAX_CONFIRMATION_COUNT = 32
@@ -87,10 +95,11 @@ class Comparator:
         self,
         environment: AuditEnvironment,
         late_heals: LateHealWatch,
-        placement_timeout: float = 0.0,
+        confirmations: PendingConfirmations | None = None,
     ) -> None:
-        """A wrong copy waits for at most `placement_timeout` for a successful placement query."""
-        self._placement_timeout = placement_timeout
+        """With `confirmations`, a wrong copy waits for a placement query, even if cancelled."""
+        self._confirmations = confirmations
+        self._placement_timeout = CONFIRMATION_TIMEOUT_SECONDS if confirmations else 0.0
         self._environment = environment
         self._faults = environment.faults
         self._reporter = environment.reporter
@@ -129,19 +138,25 @@ class Comparator:
             is_wrong &= ~self._select_unversioned_missing(
                 extent_map, result.second, start_seconds, has_all_copies=listed is None
             )
-            is_decided, is_void[is_confirmed] = await self._report_replicas(
-                extent_map, result.second, is_wrong, generation.seconds, start_seconds, listed
+            report_replicas = partial(self._report_replicas, extent_map, result.second, is_wrong)
+            is_decided, is_void[is_confirmed] = await self._run_confirmation(
+                partial(report_replicas, generation.seconds, start_seconds, listed)
             )
             is_undecided[is_confirmed] = ~is_decided
         undecided = self._defer_blocks(first, extent_map, is_undecided & ~is_void)
         return ComparisonOutcome(result, undecided, first.addresses[is_void])
 
     async def read_due_copies(
-        self, extent_map: ExtentMap, addresses: Int64Array, generation: Generation
-    ) -> tuple[BlockContents, BoolArray]:
-        """Read the replicas twice, without the judges. Both results have one row per copy.
+        self,
+        extent_map: ExtentMap,
+        addresses: Int64Array,
+        generation: Generation,
+        record_copies: Callable[[BlockContents, BoolArray], Awaitable[None]],
+    ) -> None:
+        """Read the replicas twice, without the judges.
 
-        Return the contents, and mark those that must include every write before `generation`.
+        `record_copies` gets the contents, and a mask of those that must include every write before
+        `generation`. Both have one row per copy.
         """
         start_seconds = self._faults.get_time()
         group = SourceGroup(self._environment.context, self._environment.plan_sources(extent_map))
@@ -149,10 +164,14 @@ class Comparator:
         found = _ReadContents(addresses, first_read.contents)
         is_stable = found.contents == (await group.read_blocks(addresses)).contents
         is_stable &= ~self._select_unversioned_missing(extent_map, found, start_seconds)
-        is_due, _ = await self._select_due_copies(
-            extent_map, found, is_stable, generation.seconds, start_seconds
-        )
-        return first_read, is_due
+
+        async def confirm_read() -> None:
+            is_due, _ = await self._select_due_copies(
+                extent_map, found, is_stable, generation.seconds, start_seconds
+            )
+            await record_copies(first_read, is_due)
+
+        await self._run_confirmation(confirm_read)
 
     async def confirm_earlier_read(
         self,
@@ -221,8 +240,15 @@ class Comparator:
         is_quiescent = first.history.is_quiescent & second.history.is_quiescent
         is_landing = select_possibly_landing(self._environment.context.spec.layout, first, second)
         is_wrong &= ~is_landing | (is_quiescent & (start_seconds >= unfenced_deadline))
-        is_decided, is_void = await self._report_replicas(
-            extent_map, second, is_wrong, undecided.seconds, start_seconds
+        is_decided, is_void = await self._run_confirmation(
+            partial(
+                self._report_replicas,
+                extent_map,
+                second,
+                is_wrong,
+                undecided.seconds,
+                start_seconds,
+            )
         )
         is_undecided = (second.select_suspects() | second.select_busy()) & ~is_decided & ~is_void
         undecided_again = self._defer_blocks(second, extent_map, is_undecided)
@@ -231,6 +257,9 @@ class Comparator:
                 undecided_again, quiescent_seconds=undecided.quiescent_seconds
             )
         return ComparisonOutcome(result, undecided_again, second.addresses[is_void])
+
+    async def _run_confirmation(self, call: Callable[[], Awaitable[Result]]) -> Result:
+        return await (self._confirmations.run_call(call) if self._confirmations else call())
 
     def _select_unversioned_missing(
         self,
@@ -383,9 +412,12 @@ class Comparator:
         locator = self._environment.locator
         client = self._environment.context.get_singleton(PlacementClient)
         read_age = self._faults.get_time() - start_seconds
-        if not locator.has_table and client.has_failed_within(read_age):
+        if not locator.has_table:
             # An extent's version can miss a move away and back, which leaves no older stamp.
             may_move = previous.count_copies() < len(locator.registry.get_names())
+            may_move &= previous.mark_extents(
+                lambda extent, _: client.has_failed_within(read_age, extent)
+            )
             is_proven[:, has_wrong] &= (found.contents > ZEROS) | ~may_move[indexes]
         return is_proven, is_void
 
@@ -443,13 +475,19 @@ class Comparator:
         ) <= start_seconds
 
     async def _wait_for_locations(self, extent_map: ExtentMap) -> ExtentMap:
-        """Only a version shows that an extent has not moved during an outage of the queries."""
+        """Only a version shows that an extent has not moved during an outage of the queries.
+
+        A known extent does not wait for an UNKNOWN one, whose blocks the queues offer again.
+        """
         locator, extent_group = self._environment.locator, extent_map.extent_group
         has_versions = all(location.version for location in extent_map.locations)
         deadline = self._faults.get_time() + self._placement_timeout * has_versions
         while True:
             try:
-                return await locator.query_locations(extent_group)
+                current = await locator.query_locations(extent_group)
+                is_known = current.mark_extents(lambda _, item: item.state != ExtentState.UNKNOWN)
+                if is_known.any() or self._faults.get_time() >= deadline:
+                    return current
             except PlacementUnavailableError:
                 if self._faults.get_time() >= deadline or locator.geometry != extent_group.geometry:
                     raise
