@@ -34,9 +34,7 @@ store with one fault of the checker, and must pass. `test_late_heal_does_not_pas
 - The agents list a stall for 30 s, so the reads of a coordinator's pause of over 20 s could give a false finding, and are discarded.
   `test_deadline_is_enforced_during_a_long_pause_of_the_coordinator` is expected to fail. The judge does not read at all if a machine lists a
   metadata node of the store, because only the coordinator detects its outages.
-- Without placement versions, a move away and back during a placement outage explains any wrong copy, so that read is discarded. So is a read
-  whose query answers `UNKNOWN_EXTENT`, or still fails when the final audit begins.
-- A block that is written after its judge's last pass is not known until another judge has the shard.
+- The rest is in [the placement's cases](bug-read-discarded-in-a-placement-outage.md) and [the judge's](bug-write-without-a-judge.md).
 
 **Tests.** tests/audit/recheck/test_unread_deadlines.py, `test_late_heal_does_not_pass_while_placement_queries_fail`,
 `test_late_confirmation_keeps_the_heal_window_of_a_new_copy` and `test_record_from_before_a_late_heal_is_no_recurrence`.

@@ -13,7 +13,11 @@ goes on with a request that it has received, so the two testers' stores behave a
 **Fix.** The call of a dead client runs until its write fence. Any mix after that is a finding, and the audit reports one that
 outlasts a second heal window.
 
-**Cost.** A tear by a killed writer that is overwritten before its fence is not reported. Nothing tells it from a slow write.
+**Cost.** Under `regular`, a tear by a killed writer that is overwritten before its fence is not reported. `linearizable` reports it.
+
+That breaks no promise, and no rule can report it. Take a correct store that is halfway through the write when its client is killed, and
+completes it just before the next write. It gives every reply and every replica that the tearing store gives, and it passes if its client
+survives. tests/judge/test_overwritten_tear.py judges that history with and without the kill.
 
 **Tests.** `test_running_write_of_a_killed_client_is_no_torn_block` in tests/independent/test_split_transfers.py, and
 `test_mix_must_not_outlast_the_fence_of_a_dead_writer` in tests/judge/test_judge_cases.py, which replaces the first fix's test.

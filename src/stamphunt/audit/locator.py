@@ -7,11 +7,13 @@ from stamphunt.audit.placement_checkpoints import PlacementCheckpoints
 from stamphunt.audit.placement_history import PlacementHistory
 from stamphunt.audit.scope import ExtentGroup, Geometry
 from stamphunt.model.arrays import Int64Array
-from stamphunt.model.placement import Placement
+from stamphunt.model.placement import ExtentState, LocatedExtent, Placement
 from stamphunt.model.timeline import FaultView
 from stamphunt.runtime.context import NodeContext
 from stamphunt.targets.placement_cache import PlacementCache, TableSource, get_placement_cache
 from stamphunt.targets.placement_client import PlacementClient, PlacementUnavailableError
+
+_UNKNOWN = LocatedExtent((), ExtentState.UNKNOWN)
 
 
 class Locator:
@@ -79,6 +81,25 @@ class Locator:
         if self.has_table or extent_map.count_copies().all():
             return extent_map
         return await self.query_locations(extent_group)
+
+    async def locate_readable_blocks(self, addresses: Int64Array) -> ExtentMap:
+        """Like `locate_blocks`. An extent whose query fails keeps its last known servers.
+
+        If it had none, it is left out.
+        """
+        try:
+            located = await self.locate_blocks(addresses)
+        except PlacementUnavailableError:
+            if (geometry := self.geometry) is None:
+                raise
+            extents = np.unique(geometry.get_extents(addresses))
+            located = ExtentMap(geometry.create_extent_group(extents), [_UNKNOWN] * len(extents))
+        for index, extent in enumerate(located.extent_group.numbers.tolist()):
+            known = self.cache.index.locations.get(extent, _UNKNOWN)
+            if located.locations[index].state == ExtentState.UNKNOWN and known.servers:
+                located.locations[index] = known
+        is_known = located.mark_extents(lambda _, item: item.state != ExtentState.UNKNOWN)
+        return located.select_extents(is_known)
 
     async def _require_geometry(self, extent_group: ExtentGroup) -> None:
         if extent_group.geometry != await self.cache.get_geometry():

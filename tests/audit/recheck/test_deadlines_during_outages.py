@@ -4,6 +4,7 @@ from functools import partial
 
 import pytest
 
+from stamphunt.audit.locator import Locator
 from stamphunt.audit.recheck.idle_reader import IdleReader
 from stamphunt.audit.recheck.protocol import IdleRead
 from stamphunt.model.content import PREFILL_STAMP
@@ -80,6 +81,19 @@ def add_harmless_idle_read():
     IdleReader.stop_reading = stop_and_add_read
 
 
+def require_placement_queries():
+    """During a placement outage, each comparison needs a query, as if one block were in a hole."""
+    get_locations = Locator.get_locations
+
+    async def query_during_outage(locator, extent_group):
+        store = SimulatedTarget.store
+        if store.loop.time() < store.placement_outage_end:
+            return await locator.query_locations(extent_group)
+        return await get_locations(locator, extent_group)
+
+    Locator.get_locations = query_during_outage
+
+
 def increment_versions():
     """A placement outage gives each extent a new version, and moves no copy."""
 
@@ -152,13 +166,18 @@ def test_passes_continue_while_an_idle_read_waits_for_a_placement_query():
     assert run_with_stale_copy(faults, TIMELY_WINDOWS, add_harmless_idle_read).outcome == "pass"
 
 
-@mark_open_defect("a queue does not offer a block whose extent it has never located")
-def test_deadline_is_enforced_if_a_placement_outage_precedes_the_write():
-    run_case = partial(
-        run_with_stale_copy, [PLACEMENT_OUTAGE._replace(anchor="load")], placement="chunks"
+@pytest.mark.parametrize(
+    "outage_variants", [(), (answer_unknown_extent,)], ids=["error", "unknown"]
+)
+def test_deadline_is_enforced_if_a_placement_outage_precedes_the_write(outage_variants):
+    """Only the coordinator knows the block's location, and only from before the outage."""
+    faults, variants = (
+        [PLACEMENT_OUTAGE._replace(anchor="load")],
+        (require_placement_queries, *outage_variants),
     )
-    assert_failed(run_case(LATE_WINDOWS))
-    assert run_case(TIMELY_WINDOWS).outcome == "pass"
+    assert_failed(run_with_stale_copy(faults, LATE_WINDOWS, *variants, placement="chunks"))
+    report = run_with_stale_copy(faults, TIMELY_WINDOWS, *variants, placement="chunks")
+    assert report.outcome == "pass", report
 
 
 @mark_open_defect("a move away and back explains the stale copy")
@@ -181,8 +200,13 @@ def test_stale_file_of_a_moved_copy_is_no_finding_after_a_placement_outage(has_v
     assert report.outcome == "pass", report
 
 
-@mark_open_defect("only the shard's judge learns of a write")
-@pytest.mark.parametrize("action", ["pause", "judge_outage"])
+@pytest.mark.parametrize(
+    "action",
+    [
+        "pause",
+        pytest.param("judge_outage", marks=mark_open_defect("no judge, so no generation")),
+    ],
+)
 def test_deadline_of_a_write_is_enforced_while_no_judge_has_its_shard(action):
     faults = [TimedFault("load", 2.0, action, "judge-0")]
     assert_failed(run_with_stale_copy(faults, 2.0))

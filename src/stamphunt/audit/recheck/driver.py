@@ -20,6 +20,7 @@ from stamphunt.audit.evidence.investigator import Investigator
 from stamphunt.audit.extent_map import Servers
 from stamphunt.audit.recheck import protocol
 from stamphunt.audit.recheck.confirmation import OverdueBlocks
+from stamphunt.audit.recheck.logged_writes import LoggedWrites
 from stamphunt.audit.recheck.pending_confirmations import PendingConfirmations
 from stamphunt.audit.recheck.protocol import (
     MAX_PASS_DELAY_SECONDS,
@@ -36,6 +37,7 @@ from stamphunt.audit.scheduler.comparator import Comparator
 from stamphunt.audit.scheduler.environment import AuditEnvironment, Generation
 from stamphunt.audit.scheduler.late_heals import LateHealWatch
 from stamphunt.audit.scope import NO_ADDRESSES, merge_addresses
+from stamphunt.journal.errors import HistoryLostError
 from stamphunt.judge.protocol import LIST_CHANGED_BLOCKS
 from stamphunt.metadata.stored_value import StoredValue
 from stamphunt.model.accounting import UncheckedReason
@@ -162,6 +164,7 @@ class RecheckDriver:
                 group.create_task(self.confirmations.run())
                 for shard in environment.judges.shards:
                     group.create_task(self._read_during_late_passes(shard))
+                    group.create_task(self._read_logged_writes(shard))
             while True:
                 self._update_server_faults()
                 if has_early_checks:
@@ -232,14 +235,30 @@ class RecheckDriver:
         """Read the blocks that fall due while the queue of `shard` does not answer."""
         while True:
             await asyncio.sleep(self._pass_interval)
-            delay = self._faults.get_time() - self._request_seconds.get(shard, math.inf)
-            if delay < self._pass_interval + MAX_PASS_DELAY_SECONDS or shard not in self._replies:
+            if not self._is_pass_late(shard) or shard not in self._replies:
                 continue
             if generation := self._find_due_generation(None):
                 blocks = self._replies[shard].unmatched
                 if len(due := blocks.addresses[blocks.positions < generation.positions[shard]]):
                     with contextlib.suppress(RpcError):
                         blocks.remove_blocks(await self.unreported.read_blocks(due, generation))
+
+    async def _read_logged_writes(self, shard: int) -> NoReturn:
+        """Read the blocks that are written and fall due while `shard` has no queue that answers."""
+        while True:
+            await asyncio.sleep(self._pass_interval)
+            writes = LoggedWrites(self._environment, shard)
+            with contextlib.suppress(HistoryLostError):  # such a run cannot pass
+                while self._is_pass_late(shard):
+                    await writes.record_log_length()
+                    if generation := self._find_due_generation(None):
+                        addresses = await writes.take_due_blocks(generation)
+                        self.unreported.add_blocks(addresses, generation)
+                    await asyncio.sleep(self._pass_interval)
+
+    def _is_pass_late(self, shard: int) -> bool:
+        delay = self._faults.get_time() - self._request_seconds.get(shard, math.inf)
+        return delay >= self._pass_interval + MAX_PASS_DELAY_SECONDS
 
     def _record_idle_reads(self, reads: list[IdleRead]) -> None:
         """A confirmation can wait for minutes for a placement query, so no pass awaits it."""

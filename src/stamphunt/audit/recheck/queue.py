@@ -113,6 +113,17 @@ class RecheckQueue:
         addresses: Int64Array = rows["address"][mask & ~rows["is_match"]]
         return addresses
 
+    def select_never_located(self, addresses: Int64Array) -> BoolArray:
+        """Mark the `addresses` that must match, and for which no read has listed a server."""
+        rows = self._table.rows
+        mask = self._table.select_open() & (rows["servers"] == NO_SERVER).all(axis=1)
+        return np.isin(addresses, rows["address"][mask])
+
+    def mark_blocks_due(self, addresses: Int64Array) -> None:
+        if len(addresses):
+            rows = self._table.rows
+            rows["due_seconds"][np.isin(rows["address"], addresses)] = -math.inf
+
     def record_reads(self, copies: Copies, history: BlockHistory) -> None:
         """`history` was taken after the reads, but may still lack the latest writes."""
         states, now = history.states, self._now

@@ -153,16 +153,19 @@ class _ShardRechecker:
         if not len(addresses := self.queue.list_due_blocks()[:_MAX_BLOCKS_PER_READ]):
             return NO_ADDRESSES
         copies = await self._reader.read_copies(addresses, faulty_servers)
+        unlocated = NO_ADDRESSES
         if self._reader.has_outdated_locations:  # a block without a known location stays due
-            if not (is_located := (copies.servers != NO_SERVER).any(axis=1)).any():
+            is_located = (copies.servers != NO_SERVER).any(axis=1)
+            # It is offered at its deadline, because the coordinator may know its location.
+            is_kept = is_located | self.queue.select_never_located(addresses)
+            if not is_kept.any():
                 return NO_ADDRESSES
-            addresses, copies = (
-                addresses[is_located],
-                Copies._make(part[is_located] for part in copies),
-            )
+            unlocated, addresses = addresses[~is_located], addresses[is_kept]
+            copies = Copies._make(part[is_kept] for part in copies)
         judge = await self._judges.get_judge(self._shard, self._intake.position)
         states = judge.get_block_states(addresses)
         is_lost = np.full(len(states), judge.history_lost)
         self.queue.record_reads(copies, BlockHistory(states, states.flags == 0, is_lost))
+        self.queue.mark_blocks_due(unlocated)
         servers: Int64Array = copies.servers[copies.contents != UNREADABLE]
         return servers

@@ -22,7 +22,6 @@ from stamphunt.audit.worker.judges import Judges
 from stamphunt.audit.worker.protocol import ComparisonRequest, ComparisonResult
 from stamphunt.audit.worker.sources import Source, SourceError, SourcePlan
 from stamphunt.model.arrays import Int64Array
-from stamphunt.model.placement import ExtentState
 from stamphunt.model.timeline import FaultView
 from stamphunt.runtime.context import NodeContext
 
@@ -96,9 +95,8 @@ class AuditEnvironment:
 
     async def locate_due_extents(self, addresses: Int64Array, generation: Generation) -> ExtentMap:
         """Return the extents of `addresses` that may be compared with `generation` now."""
-        located = await self.locator.locate_blocks(addresses)
+        located = await self.locator.locate_readable_blocks(addresses)
         is_due = self.compute_due_times(located, generation.seconds) <= self.faults.get_time()
-        is_due &= located.mark_extents(lambda _, item: item.state != ExtentState.UNKNOWN)
         return located.select_extents(is_due)
 
     async def refresh_faults(self, extent_map: ExtentMap) -> None:
