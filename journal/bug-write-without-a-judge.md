@@ -16,4 +16,7 @@ decide what a read proves, so a wrong selection causes no finding.
 before the read. The log's order would prove it, but a saved read has only reference times, and changing that changes a stored format.
 The case `judge_outage` of the test is expected to fail.
 
+If the silent judge was the reference clock, the next generation follows the failover, so these writes are read late: by 1.5 s in one simulated
+run, which missed a heal that was 1.5 s late. Cutting the log at its generation records would help, but would read records after every late pass.
+
 **Test.** `test_deadline_of_a_write_is_enforced_while_no_judge_has_its_shard` in tests/audit/recheck/test_deadlines_during_outages.py.

@@ -154,7 +154,7 @@ def test_copy_that_returns_while_the_adapter_answers_unknown_extent_is_no_findin
 
 @pytest.mark.parametrize("is_judge_paused", [False, True])
 def test_deadline_is_enforced_if_a_placement_outage_outlasts_the_load(is_judge_paused):
-    pause = TimedFault("damage", 0.6, "pause", "judge-0", seconds=4.0)
+    pause = TimedFault("load", 2.0, "pause", "judge-0", seconds=4.0)
     faults = [PLACEMENT_OUTAGE._replace(seconds=25.0), *[pause] * is_judge_paused]
     assert_failed(run_with_stale_copy(faults, LATE_WINDOWS))
     assert run_with_stale_copy(faults, TIMELY_WINDOWS).outcome == "pass"
