@@ -141,6 +141,21 @@ def test_verify_finds_damage_in_the_last_written_block(tmp_path):
 
 
 @pytest.mark.slow
+def test_restart_for_verify_copies_no_block_from_a_peer(tmp_path):
+    """A primary copies the blocks of its last round to its followers, unless it was trimmed."""
+    workload = {"file_count": 2, "file_size": "64KiB", "prefill_fraction": 1}
+    settings = {"duration": "1s", "target": {"server_count": 3}, "workload": workload}
+    with Run(tmp_path) as run:
+        run.start_scenario(settings).wait_for_verdict("pass")
+    paths = list(run.directory.glob("nodes/server-2/files/*/f[01]"))
+    assert len(paths) == 2
+    for path in paths:
+        path.write_bytes(b"X" * (64 << 10))
+    assert run_command("verify", run.directory).returncode == 1
+    assert all(path.read_bytes() == b"X" * (64 << 10) for path in paths)
+
+
+@pytest.mark.slow
 def test_resume_repeats_the_closing_probes_that_gave_up(tmp_path):
     settings = SHORT_RUN | {"target": {"adapter": "degraded"}, "faults": [LAST_FAULT]}
     settings |= {"workload": {"files": {}}, "verdict": {"max_error_fraction": 1.0}}

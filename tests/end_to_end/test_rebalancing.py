@@ -1,8 +1,6 @@
 """Whole runs in which the reference store moves its replicas, under load and under faults."""
 
-import json
 import re
-from pathlib import Path
 
 from tests.support.runs import Run, run_command
 
@@ -31,22 +29,8 @@ def test_bug_free_store_passes_while_servers_join_and_leave(tmp_path):
         return sorted(run.directory.glob(f"nodes/{server}/files/*/f[0-9]*"))
 
     assert not any(path.read_bytes().strip(b"\0") for path in list_files("server-2"))
-    # The store's restart copies its last writes again. Those are the closing probes, which write
-    # the first and last blocks of a file, and blocks with a failed write.
-    events = map(json.loads, run_command("export", run.directory).stdout.splitlines())
-    failed_blocks = {
-        (Path(event["file"]).name, event["block"])
-        for event in events
-        if event["f"] == "write" and event["type"] in ("fail", "info")
-    }
-    path, offset = next(
-        (path, block * 4096)
-        for block in range(100, 400)
-        for path in list_files("server-5")
-        if (path.name, block) not in failed_blocks and any(path.read_bytes()[block * 4096 :][:4096])
-    )
+    path = next(path for path in list_files("server-5") if any(path.read_bytes()[:4096]))
     with path.open("r+b") as stream:
-        stream.seek(offset)
         stream.write(b"damage")
     assert run_command("verify", run.directory).returncode == 1
 

@@ -7,6 +7,7 @@ background. Any I/O error ends `run`, and so the process.
 import asyncio
 import logging
 import secrets
+import time
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -18,7 +19,14 @@ from msgspec import Struct, msgpack
 from stamphunt.filestore.data_files import DataFiles, split_blocks
 from stamphunt.filestore.disk_progress import DiskProgress
 from stamphunt.filestore.failure_detector import wait_for_event
-from stamphunt.filestore.messages import Change, Listing, ReserveReply, ReserveRequest, Trim
+from stamphunt.filestore.messages import (
+    HEARTBEAT_SECONDS,
+    Change,
+    Listing,
+    ReserveReply,
+    ReserveRequest,
+    Trim,
+)
 from stamphunt.filestore.options import estimate_block_write_rate, parse_options
 from stamphunt.filestore.replica_state import ReplicaState
 from stamphunt.filestore.sparse_files import NO_SPACE_ERRORS
@@ -35,6 +43,8 @@ logger = logging.getLogger(__name__)
 
 _SYNC_CHECK_SECONDS = 0.25
 _SPACE_RETRY_SECONDS = 0.25
+_TRIM_TIMEOUT_SECONDS = 3 * HEARTBEAT_SECONDS  # the next round trims the lists of changes
+_TRIM_POLL_SECONDS = 0.05
 _ENCODED_EXTENT_BYTES = 12
 _MAX_SNAPSHOT_BYTES = 4 * MIB
 _SEGMENT_SECONDS = 4
@@ -82,6 +92,7 @@ class Storage:
         self._has_unsynced = asyncio.Event()
         self._has_new_segment = asyncio.Event()
         self._sync_lock = asyncio.Lock()
+        self._needs_snapshot = False
         self._applied_number = 0
         self._synced_number = 0
         self._sync_error: OSError | None = None
@@ -151,9 +162,18 @@ class Storage:
             await self._enqueue_record(None, b"")
 
     async def write_checkpoint(self) -> None:
-        """Return once a restart would replay no change that was submitted before this call."""
+        """Return once a restart would replay no change that was submitted before this call.
+
+        Nor would it copy one from a peer, if the change's group is idle and can serve.
+        """
         await self.wait_for_commits()
+        deadline = time.monotonic() + _TRIM_TIMEOUT_SECONDS
+        while time.monotonic() < deadline and any(
+            state.uncommitted_extents or state.uncommitted_paths for state in self.replicas.values()
+        ):
+            await asyncio.sleep(_TRIM_POLL_SECONDS)
         await asyncio.shield(self._sync_data_files())
+        self._needs_snapshot = True  # a trim is in no record
         await self._enqueue_record(None, b"")  # records the synced number
 
     def reserve_space(self, request: ReserveRequest) -> ReserveReply:
@@ -207,7 +227,8 @@ class Storage:
         while True:
             await self._has_queued.wait()
             payloads = self._select_payloads()
-            if not payloads:
+            if not payloads or self._needs_snapshot:
+                self._needs_snapshot = False
                 await self._start_segment()
                 payloads = self._select_payloads() or [self._queue[0].payload]
             await commit_runner.run_commit(self._wal.append, payloads, self._synced_number)
