@@ -14,9 +14,23 @@ The same holds for too few copies, after a second tester got a false `missing_re
 **Cost.** The divergence of such a script is reported up to `operation_timeout` later, holds back faults on its servers until then, and is
 legal if it heals meanwhile. Other scripts and other violations keep their deadlines.
 
-**Limit.** Nothing waits for such a step while all copies are legal and equal. A step that first changes a copy
-after the last comparison is therefore not audited. That wrong `pass` is open, and no fix has been tried:
-`test_step_that_corrupts_a_copy_within_its_timeout_fails` is expected to fail.
-
 **Test.** tests/independent/test_killed_script_step.py, for a step that completes and one that never does, and
 `test_running_rename_is_no_missing_replica`.
+
+## A step that changed nothing before the last comparison
+
+**How it showed.** The same tester's slow step first corrupted a copy after 35 s. The run had already passed. So had a run whose
+step failed, and landed within a long `late_write_window`.
+
+**Cause.** Only the unknown writes of blocks made the run [wait and audit again](bug-pass-before-late-writes.md).
+
+**Fix.** Each log saves when it last showed a failed step, or that time plus `operation_timeout` if it showed a script that had lost
+its writer. `late_write_window` from then on counts like that of a block. The repeated audit also reads the scripts back, which
+is their only check without `compare_replicas`.
+
+**Cost.** That wait and one more audit, only if the window ends after the last comparison began. The saved progress has a new,
+optional field.
+
+**Limit.** Stalls extend this window, but unlike that of a block, a later fault does not start it again.
+
+**Test.** `test_step_that_corrupts_a_copy_within_its_timeout_fails`, and tests/coordinator/test_simulated_late_steps.py in both directions.

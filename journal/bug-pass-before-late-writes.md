@@ -13,7 +13,7 @@ began, it waits for its end and one heal window, and then repeats the final audi
 
 **Cost.** That wait, two more scans and one more read-back, only in such a run.
 
-**Limit.** There is no such wait for the failed steps of scripted files, or for a fence that a store with `confirms_fences` does
-not confirm.
+**Limit.** There is no such wait for a fence that a store with `confirms_fences` does not confirm. The steps of scripted files
+[got it later](bug-killed-script-step-timeout.md).
 
 **Test.** tests/coordinator/test_simulated_late_writes.py, in both directions.

@@ -57,12 +57,6 @@ class SlowCorruptWriteStore(ReplicatedFileStore):
         super().write_handle(handle, offset, data)
 
 
-def create_killed_case(reason):
-    """Not strict: on a slow machine, the audit can begin after the step has ended."""
-    mark = pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason)
-    return pytest.param(True, marks=mark)
-
-
 def assert_verdict(directory, store, is_killed, expected_verdict):
     with start_run(directory, store, duration="4s", **SETTINGS) as run:
         assert store.step_started.wait(120)
@@ -78,8 +72,6 @@ def test_running_rename_is_no_missing_replica(tmp_path, is_killed):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "is_killed", [False, create_killed_case("nothing waits for a step while the copies are equal")]
-)
+@pytest.mark.parametrize("is_killed", [False, True])
 def test_step_that_corrupts_a_copy_within_its_timeout_fails(tmp_path, is_killed):
     assert_verdict(tmp_path, SlowCorruptWriteStore(), is_killed, "fail")

@@ -120,6 +120,11 @@ class ScriptedFiles:
         """Call it after `audit_files`."""
         return not self.get_evidence().pending_reasons
 
+    def compute_step_deadline(self) -> float:
+        """Return until when an unknown step can land, or -infinity without any."""
+        deadlines = (auditor.compute_step_deadline() for auditor in self._auditors.values())
+        return max(deadlines, default=-math.inf)
+
     def get_backlog(self) -> Backlog:
         """Implements RecheckSubjects. A script is a subject only once it has ended."""
         pending_seconds = self._queue.get_pending_seconds()

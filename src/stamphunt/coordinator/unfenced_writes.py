@@ -1,6 +1,7 @@
 """Tracks until when the unknown writes of the load and the closing probes can land.
 
-Unless the store confirms fences, nobody journals any after the load.
+Unless the store confirms fences, nobody journals any after the load. The steps of scripted files
+have no fences at all.
 """
 
 import asyncio
@@ -25,6 +26,7 @@ class UnfencedWrites:
         self._call_deadline = StoredValue(components.context.metadata, _CALL_DEADLINE_KEY, float)
         self._operation_timeout = components.context.spec.scenario.workload.operation_timeout
         self._reaper = components.reaper
+        self._files = components.files
 
     async def record_killed_writers(self) -> None:
         """Call it before the drained clients stop, because those have no running call."""
@@ -56,6 +58,9 @@ class UnfencedWrites:
 
         An open fault does not count: its own replicas are pending, and it may never end.
         """
+        return max(await self._compute_block_deadline(), self._files.compute_step_deadline())
+
+    async def _compute_block_deadline(self) -> float:
         close_times = await self._close_times.load_value()
         if not close_times or not (writers := close_times.keys() & await self._list_writers()):
             return -math.inf

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import logging
+import math
 from collections import deque
 from collections.abc import AsyncIterator
 from random import Random
@@ -25,7 +26,7 @@ from stamphunt.audit.files.worker import (
 from stamphunt.audit.timeouts import get_read_timeout
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge.files.counts import count_observations, count_steps, count_syncs, count_totals
-from stamphunt.judge.files.entries import CallCounts, FaultSpans, ScriptEntry
+from stamphunt.judge.files.entries import CallCounts, FaultSpans, ScriptEntry, ScriptOutcome
 from stamphunt.judge.files.identity import SCRIPTS_PER_DIRECTORY
 from stamphunt.judge.files.log import ScriptCursor
 from stamphunt.judge.files.observations import UNKNOWN_FAULTS
@@ -59,6 +60,8 @@ class _ShardProgress(Struct):
     end_positions: dict[int, int] = {}
     audit_position: int = 0  # the audit covers the log up to here; 0 means up to the cursor
     deferred_suspects: list[ScriptEntry] = []  # before the cursor; they wait for their placement
+    # Run seconds by which every unknown step of this run has failed or timed out, or 0 without any.
+    unknown_step_seconds: float = 0.0
 
 
 class ScriptShardAuditor:
@@ -91,6 +94,7 @@ class ScriptShardAuditor:
         self._sample: list[ScriptEntry] = []  # of the scripts that were read back
         self._read_count = 0
         self._read_back_fault_times: tuple[float, float] | None = None  # when the last one began
+        self._read_back_seconds = -math.inf
         self._random = Random(self._spec.scenario.seed)
         self.compared_count = 0  # of scripts
 
@@ -101,6 +105,14 @@ class ScriptShardAuditor:
             return FileEvidence(gaps=gaps).merge_evidence(audit)
         deferred = _count_suspects(self._progress.deferred_suspects, UncheckedReason.AUDIT_PENDING)
         return self._progress.counts.merge_evidence(self._audit).merge_evidence(deferred)
+
+    def compute_step_deadline(self) -> float:
+        """Return when `late_write_window` ends for all unknown steps, or -infinity without any."""
+        return self._environment.faults.health.compute_deadline(
+            None,
+            self._progress.unknown_step_seconds or -math.inf,
+            self._spec.contract.late_write_window or 0.0,
+        )
 
     async def get_end_position(self) -> int:
         """Return how much of the log has been judged."""
@@ -141,8 +153,9 @@ class ScriptShardAuditor:
         while progress.cursor.position <= position:
             await self._judge_page()
         async with self._lock:
-            orphans = count_steps(self._spec, progress.cursor.remove_running_scripts())
-            progress.counts = progress.counts.merge_evidence(orphans)
+            orphans = progress.cursor.remove_running_scripts()
+            self._record_unknown_steps(orphans)
+            progress.counts = progress.counts.merge_evidence(count_steps(self._spec, orphans))
             progress.end_positions[index] = position
             progress.audit_position = progress.cursor.position
         await self._stored.save_value(progress)
@@ -177,9 +190,10 @@ class ScriptShardAuditor:
         """The read-back, a move or a fault may have changed any copy since its comparison.
 
         A fault can also remove names and leave the copies, and a file without servers has no copies
-        to compare. Both need another read-back.
+        to compare. Both need another read-back, and so does an unknown step that was not yet due.
         """
-        has_unplaced_file = False
+        now = self._environment.faults.get_time()
+        needs_read_back = self._read_back_seconds < self.compute_step_deadline() <= now
         async for ended in self._iterate_scripts():
             entries = [item for item in ended if item.script_id not in self._queue.reported_ids]
             if not await self._compare_entries(entries, is_counted=False):
@@ -191,10 +205,8 @@ class ScriptShardAuditor:
                     self._add_results([FileEvidence(pending_reasons=[reason])])
                     return
                 if entry.script_id in self._queue.unplaced_names and not self._is_reported(entry):
-                    has_unplaced_file = True
-        needs_read_back = (
-            has_unplaced_file or self._read_back_fault_times != self._get_fault_times()
-        )
+                    needs_read_back = True
+        needs_read_back |= self._read_back_fault_times != self._get_fault_times()
         if needs_read_back and not self._environment.ledger.has_final_failure():
             await asyncio.sleep(self._spec.contract.metadata_cache_window)
             await self.read_back_scripts(is_repeat=True)
@@ -233,6 +245,7 @@ class ScriptShardAuditor:
     async def read_back_scripts(self, is_repeat: bool = False) -> None:
         """Skip the directories with an uncompared script: a listing could repair its copies."""
         self._read_back_fault_times = self._get_fault_times()
+        self._read_back_seconds = self._environment.faults.get_time()
         layout, causes = self._spec.layout, self._queue.uncompared_causes
         directory_causes = {key.get_path(layout): cause for key, cause in causes.items()}
         async for ended in self._iterate_directories():
@@ -346,11 +359,22 @@ class ScriptShardAuditor:
             )
             if self._spec.continuation_index in progress.end_positions:
                 results.append(_count_late_syncs(page.counts))
+            else:  # the audit does not cover later entries
+                self._record_unknown_steps(page.ended)
             counts = functools.reduce(FileEvidence.merge_evidence, results, page.counts)
             progress.cursor, progress.counts = page.cursor, progress.counts.merge_evidence(counts)
             progress.deferred_suspects = deferred
             self._ended += page.ended
             return page.is_last
+
+    def _record_unknown_steps(self, last_entries: list[ScriptEntry]) -> None:
+        """A script that ends as RUNNING has lost its writer, possibly just after a call began."""
+        progress, now = self._progress, self._environment.faults.get_time()
+        timeout = self._spec.scenario.workload.operation_timeout
+        delays = {ScriptOutcome.RUNNING: timeout, ScriptOutcome.FAILED: 0.0}
+        for outcome in delays.keys() & {entry.outcome for entry in last_entries}:
+            seconds = now + delays[outcome]
+            progress.unknown_step_seconds = max(progress.unknown_step_seconds, seconds)
 
     async def _retry_deferred_suspects(self) -> bool:
         """Return whether any was decided."""
