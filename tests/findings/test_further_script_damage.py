@@ -51,13 +51,40 @@ async def test_verification_waives_script_damage_that_a_later_fault_may_have_ext
     assert await list_verified_waivers(tmp_path, [create_finding(9)], finding) == ["known"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the first wrong byte's offset is compared"
-)
 async def test_further_script_damage_after_the_first_wrong_byte_is_not_waived(tmp_path):
     finding = create_finding(2)
     finding.script.length = 8
     assert await list_verified_waivers(tmp_path, [create_finding(2)], finding) == [None]
+
+
+def create_digest_finding(digest, source="audit", faults=(ENDED_KILL,)):
+    finding = create_finding(2, source, faults)
+    finding.script.copy_digests = [digest] if source == "audit" else []
+    return finding
+
+
+@pytest.mark.parametrize(
+    ("later_finding", "digest", "expected"),
+    [
+        (None, 1, ["kill"]),
+        (None, 2, []),
+        ((1, "audit"), 2, []),
+        ((2, "audit"), 2, ["kill"]),
+        ((2, "read"), 2, ["kill"]),
+    ],
+)
+async def test_copy_digests_limit_a_waiver_until_a_run_reports_other_damage(
+    tmp_path, later_finding, digest, expected
+):
+    async with start_cluster(tmp_path) as cluster:
+        run = create_collector(cluster, 0)
+        await run.report([create_digest_finding(1)], [])
+        await run.record_script_damage({1})
+        if later_finding:
+            await create_collector(cluster, 1).report([create_digest_finding(*later_finding)], [])
+        finding = create_digest_finding(digest, faults=[])
+        await create_collector(cluster, 2).report([finding], [])
+    assert finding.inherited_actions == expected
 
 
 @pytest.mark.parametrize(

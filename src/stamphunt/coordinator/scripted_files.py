@@ -192,6 +192,10 @@ class ScriptedFiles:
             await wait_for_heal_windows(self._faults)
             await gather_results(item.compare_copies_again() for item in self._auditors.values())
             self.final_evidence = self.get_evidence()
+            if self.is_audited() and not any(
+                a.has_running_scripts for a in self._auditors.values()
+            ):
+                await self._environment.collector.record_script_damage(self._queue.copy_digests)
 
     async def judge_late_entries(self) -> None:
         """Call it after the faults with a finite duration have ended."""

@@ -15,6 +15,7 @@ from stamphunt.findings.content_changes import ContentChangeFilter
 from stamphunt.findings.inherited_damage import (
     InheritedDamage,
     RemainingDamage,
+    ScriptDamage,
     list_comparable_damage,
 )
 from stamphunt.findings.ledger import BriefFindings, FindingLedger, summarize_finding
@@ -44,6 +45,8 @@ _MAX_BACKLOG_SECONDS = 60.0
 _VIOLATIONS_PER_NOTE = 256
 _VERIFIED_SECONDS_KEY = "audit/verified_seconds"
 _REMAINING_DAMAGE_KEY = "findings/remaining_damage"
+_SCRIPT_DAMAGE_KEY = "findings/script_damage"
+_MAX_SCRIPT_DIGEST_COUNT = 100_000  # more could exceed a request of etcd
 
 
 class FindingCollector:
@@ -80,6 +83,8 @@ class FindingCollector:
         self._stored_remaining = StoredValue(
             context.metadata, _REMAINING_DAMAGE_KEY, RemainingDamage
         )
+        self._stored_script_damage = StoredValue(context.metadata, _SCRIPT_DAMAGE_KEY, ScriptDamage)
+        self._script_damage = ScriptDamage()  # the stored value
         self._inherited_damage = InheritedDamage(
             context.spec.scenario.waivers, context.spec.continuation_index
         )
@@ -108,11 +113,31 @@ class FindingCollector:
             if not self._is_loaded:
                 if self._has_action_waiver:
                     self._inherited_damage.remaining = await self._stored_remaining.load_value()
+                    self._script_damage = await self._stored_script_damage.load_value()
+                    self._inherited_damage.script_damage = self._script_damage
                 positions = await self._history.take_generation()
                 await asyncio.gather(*map(self._load_notes, self._shards, positions))
                 if self._note_directory is not None:
                     self._verified_seconds = await self._stored_verified_seconds.load_value()
                 self._is_loaded = True
+
+    def can_record_damage(self) -> bool:
+        """Return whether a waiver has an `action`, and the ledger can show all remaining damage.
+
+        After an unwaived finding, the audit skips data. A counted one has no attribution.
+        """
+        return self._has_action_waiver and not any(
+            item.waiver is None or item.unattributed_count for item in self.ledger.get_groups()
+        )
+
+    async def record_script_damage(self, copy_digests: set[int]) -> None:
+        """A complete audit of the scripted files has found only the wrong copies `copy_digests`."""
+        if self.can_record_damage() and len(copy_digests) <= _MAX_SCRIPT_DIGEST_COUNT:
+            await self._save_script_damage(ScriptDamage(set(copy_digests)))
+
+    async def _save_script_damage(self, damage: ScriptDamage) -> None:
+        await self._stored_script_damage.save_value(damage)
+        self._script_damage = damage
 
     async def record_complete_audit(self, begin_seconds: float) -> None:
         """An audit has checked all data since `begin_seconds`, and its findings are durable."""
@@ -120,10 +145,7 @@ class FindingCollector:
             return
         if self._note_directory is not None:
             await self.load()
-            # After an unwaived finding, the audit skips data. A counted one has no attribution.
-            if any(
-                item.waiver is None or item.unattributed_count for item in self.ledger.get_groups()
-            ):
+            if not self.can_record_damage():
                 return
             remaining = self._inherited_damage.compute_remaining(
                 self.ledger.findings, self._counted_findings
@@ -160,6 +182,8 @@ class FindingCollector:
     ) -> None:
         """Return once the findings are durable and in the ledger."""
         await self.load()
+        if self._note_directory is None and any(map(self._script_damage.is_outdated_by, findings)):
+            await self._save_script_damage(ScriptDamage())
         self._repaired_addresses.difference_update(finding.address for finding in findings)
         for item in brief if self._repaired_addresses else ():
             self._repaired_addresses.difference_update(item.addresses.tolist())

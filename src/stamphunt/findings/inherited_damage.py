@@ -54,13 +54,31 @@ class _AuditedDamage(NamedTuple):
     """Where an audit found a scripted file wrong, and under which conditions."""
 
     offset: int
+    length: int
     servers: set[str]
     event_ids: set[str]
 
     def is_exceeded_by(self, other: "_AuditedDamage") -> bool:
         """A reported copy is not reported again if another fault or a repair changes it."""
         is_comparable = other.servers == self.servers and other.event_ids <= self.event_ids
-        return is_comparable and other.offset < self.offset
+        is_longer = other.offset == self.offset and other.length > self.length
+        return is_comparable and (other.offset < self.offset or is_longer)
+
+
+class ScriptDamage(Struct):
+    """The wrong copies of scripted files that the last complete audit found."""
+
+    copy_digests: set[int] | None = None  # None without such an audit, or if it is outdated
+
+    def lacks_copy(self, finding: Finding) -> bool:
+        """Return whether an audit's `finding` has a wrong copy that is certainly new."""
+        known, script = self.copy_digests, finding.script
+        return known is not None and script is not None and not known >= {*script.copy_digests}
+
+    def is_outdated_by(self, finding: Finding) -> bool:
+        """A run's `finding` may be waived, and concern copies that `copy_digests` lacks."""
+        is_reply = finding.script is not None and finding.source != "audit"
+        return self.lacks_copy(finding) or (is_reply and self.copy_digests is not None)
 
 
 class RemainingDamage(Struct):
@@ -83,6 +101,7 @@ class InheritedDamage:
         self._actions: set[str] = {waiver.action for waiver in waivers if waiver.action}
         self._continuation_index = continuation_index
         self.remaining = RemainingDamage()  # set it before `add_finding` and `add_known_damage`
+        self.script_damage = ScriptDamage()  # from before this run or verification
         # By address and content.
         self._damage: defaultdict[tuple[int, int], list[_Damage]] = defaultdict(list)
         self._earlier_pairs: set[tuple[int, int]] = set()  # that this run has not journaled
@@ -142,6 +161,8 @@ class InheritedDamage:
 
     def list_actions(self, finding: Finding) -> list[str]:
         """Return the actions that caused the stored damage which `finding` shows again."""
+        if self.script_damage.lacks_copy(finding):
+            return []
         earlier = self._damage.get((finding.address, finding.content), [])
         return sorted({name for item in earlier if item.includes(finding) for name in item.actions})
 
@@ -149,7 +170,7 @@ class InheritedDamage:
         """Return True, once, for new stored damage that equals a finding of an earlier run.
 
         Also admit a verification's finding that replaces the damage of a partial read, and an
-        audit's finding that follows such a read or has a lower offset than the earlier ones.
+        audit's finding that follows such a read or has a larger range than the earlier ones.
         """
         key = finding.address, finding.content
         follows_read = finding.source == "audit" and key in self._read_script_pairs
@@ -176,7 +197,9 @@ class InheritedDamage:
 
     def is_known(self, finding: Finding) -> bool:
         """Return whether the damage was reported before, and no verification found it repaired."""
-        if self._exceeds_audited_damage(finding):
+        if self.script_damage.lacks_copy(finding):
+            return False
+        if self.script_damage.copy_digests is None and self._exceeds_audited_damage(finding):
             return False
         brief, remaining = summarize_finding(finding), self.remaining
         is_current = self._end_index <= remaining.continuation_index
@@ -233,7 +256,8 @@ def _describe_audited_damage(finding: Finding) -> _AuditedDamage | None:
     if finding.script is None or finding.source != "audit":
         return None
     event_ids = {event.id for event in finding.faults}
-    return _AuditedDamage(finding.script.offset, set(finding.list_wrong_servers()), event_ids)
+    servers = set(finding.list_wrong_servers())
+    return _AuditedDamage(finding.script.offset, finding.script.length, servers, event_ids)
 
 
 def _is_stored(finding: Finding) -> bool:

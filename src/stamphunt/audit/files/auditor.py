@@ -97,6 +97,8 @@ class ScriptShardAuditor:
         self._read_back_seconds = -math.inf
         self._random = Random(self._spec.scenario.seed)
         self.compared_count = 0  # of scripts
+        # At the end of the audited part of the log. A lost host can journal more about them later.
+        self.has_running_scripts = False
 
     def get_evidence(self) -> FileEvidence:
         if self._context.is_verify:
@@ -195,6 +197,7 @@ class ScriptShardAuditor:
         now = self._environment.faults.get_time()
         needs_read_back = self._read_back_seconds < self.compute_step_deadline() <= now
         async for ended in self._iterate_scripts():
+            await self._add_copy_digests(ended)
             entries = [item for item in ended if item.script_id not in self._queue.reported_ids]
             if not await self._compare_entries(entries, is_counted=False):
                 return
@@ -210,6 +213,14 @@ class ScriptShardAuditor:
         if needs_read_back and not self._environment.ledger.has_final_failure():
             await asyncio.sleep(self._spec.contract.metadata_cache_window)
             await self.read_back_scripts(is_repeat=True)
+
+    async def _add_copy_digests(self, entries: list[ScriptEntry]) -> None:
+        """The read-back may have changed the damage of a reported script."""
+        if self._environment.collector.can_record_damage():
+            entries = [item for item in entries if item.script_id in self._queue.reported_ids]
+            inspections = await gather_results(map(self._environment.inspect_copies, entries))
+            for entry, inspection in zip(entries, inspections, strict=True):
+                self._queue.copy_digests |= inspection.compute_digests(entry.script_id)
 
     def _get_fault_times(self) -> tuple[float, float]:
         health = self._environment.faults.health
@@ -328,7 +339,9 @@ class ScriptShardAuditor:
             cursor = page.cursor
             self._add_results([page.counts])
             yield page.ended
-        yield cursor.list_running_scripts()
+        running = cursor.list_running_scripts()
+        self.has_running_scripts = bool(running)
+        yield running
 
     async def _load_progress(self) -> None:
         async with self._lock:

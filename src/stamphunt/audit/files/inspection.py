@@ -2,13 +2,14 @@
 
 import asyncio
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec import Struct, msgpack, structs
+from xxhash import xxh3_64_intdigest
 
 from stamphunt.audit.timeouts import get_read_timeout
 from stamphunt.judge.files.bounds import get_final_bounds
@@ -31,6 +32,7 @@ from stamphunt.judge.files.final_state import (
     needs_copies,
 )
 from stamphunt.judge.files.generator import generate_script
+from stamphunt.judge.files.identity import ScriptId
 from stamphunt.judge.files.observations import SHARED_LISTING, IllegalAnswer, select_own_names
 from stamphunt.judge.files.protocol import (
     LOCATE_FILES,
@@ -85,6 +87,30 @@ class ScriptInspection:
             for (extent, _), answers in self.copies.items()
             if any(answer.violation.has_unknown_bytes for answer in answers)
         ]
+
+    def select_similar(self, illegal: IllegalAnswer) -> "ScriptInspection":
+        """Keep the answers with the extent and the kind of `illegal`, which is one of `copies`."""
+        extents = {extent for (extent, _), items in self.copies.items() if illegal in items}
+        copies = {
+            key: [item for item in items if item.violation.kind is illegal.violation.kind]
+            for key, items in self.copies.items()
+            if key[0] in extents
+        }
+        return ScriptInspection(self.locations, copies)
+
+    def compute_digests(self, script_id: ScriptId) -> set[int]:
+        """Return a digest of each illegal answer.
+
+        Equal answers of several copies are numbered, so a copy keeps its digests when it moves.
+        """
+        counts = Counter(
+            data for items in self.copies.values() for data in set(map(_encode_answer, items))
+        )
+        return {
+            xxh3_64_intdigest(msgpack.encode((script_id, data, number)))
+            for data, count in counts.items()
+            for number in range(count)
+        }
 
     def find_extent(self, name: str, offset: int) -> FileExtent | None:
         extents = (item for item in self.locations if item.name == name and item.offset <= offset)
@@ -329,3 +355,9 @@ class ScriptInspector:
             except RpcError as error:
                 self._failure_times[index % self._host_count], last_error = time.monotonic(), error
         raise last_error
+
+
+def _encode_answer(illegal: IllegalAnswer) -> bytes:
+    """Omit the fields that can depend on the server."""
+    answer = structs.replace(illegal.answer, identity=None, attributes="", rejection="")
+    return msgpack.encode((illegal.query, answer))

@@ -95,6 +95,7 @@ class ScriptRecheckQueue:
         self.unplaced_names: dict[ScriptId, str] = {}
         self.retried_copy_count = 0
         self.reported_ids: set[ScriptId] = set()
+        self.copy_digests: set[int] = set()  # of the wrong copies of `reported_ids`
 
     @property
     def is_busy(self) -> bool:
@@ -171,12 +172,13 @@ class ScriptRecheckQueue:
     async def _audit_suspect(self, suspect: _Suspect) -> None:
         health, script_id = self._faults.health, suspect.entry.script_id
         heal_deadline = BoundedHealDeadline(health, self._faults.get_time())
-        move_count, healed_seconds = 0, -math.inf
+        move_count, healed_seconds, digests = 0, -math.inf, set[int]()
         for read_count in itertools.count():
             locations, read_seconds = suspect.inspection.locations, self._faults.get_time()
             await self._inspect_suspect(suspect, is_final=True)
             inspection, is_waiting = suspect.inspection, bool(suspect.list_unreported())
             servers = inspection.list_servers()
+            digests |= inspection.compute_digests(script_id)
             # A copy that is right now can still be damaged by the heal.
             is_healing = bool(servers) and health.get_heal_deadline(servers) > read_seconds
             move_count += bool(locations and inspection.locations not in (locations, {}))
@@ -203,6 +205,7 @@ class ScriptRecheckQueue:
         self.retried_copy_count += len(inspection.copies)
         if any(copy.finding for copy in suspect.copies.values()):
             self.reported_ids.add(script_id)
+            self.copy_digests |= digests
         if inspection.unplaced_name:
             self.unplaced_names[script_id] = inspection.unplaced_name
 

@@ -72,7 +72,9 @@ class FileReporter:
             "correct"
         }
         is_intact &= violation.kind is not ViolationKind.SECOND_NAME  # copies are judged by name
-        if source == "audit":
+        if source == "audit" and finding.script:
+            digests = inspection.select_similar(illegal).compute_digests(entry.script_id)
+            finding.script.copy_digests = sorted(digests)
             finding.fault_location = "stored_bytes"
             if len(finding.list_wrong_servers()) < len(servers):
                 finding.kind = _REPLICA_KINDS.get(finding.kind, finding.kind)

@@ -1,0 +1,104 @@
+"""A scripted file has waived damage, which changes before a verification or a continuation."""
+
+from functools import partial
+from operator import methodcaller
+
+import pytest
+
+from stamphunt.judge.files.entries import ScriptOutcome
+from stamphunt.model.findings import FindingKind
+from stamphunt.workload.files.execution import ScriptExecution
+from tests.support.simulation.whole_run.adapter import SimulatedTarget
+from tests.support.simulation.whole_run.cases import DATA_SERVERS, Case, StoreBehavior
+from tests.support.simulation.whole_run.pool import run_cases
+from tests.support.simulation.whole_run.run import SimulatedRun
+from tests.support.simulation.whole_run.store import SimulatedStore
+from tests.support.verdicts import create_fault
+
+pytestmark = pytest.mark.slow
+
+SERVER = DATA_SERVERS[0]
+FIRST_OFFSET, LATER_OFFSET = 100, 1500
+REPAIR_DELAY = 3.5
+
+
+def corrupt_script_at_restart(change):
+    """The restart corrupts a copy of a script that has ended. `change` names what follows."""
+    run_hook, run_follow_up = SimulatedStore.run_hook, SimulatedRun._run_follow_up
+    run_script, candidates = ScriptExecution.run_script, []
+
+    async def run_and_record_script(execution):
+        """A candidate has a large file, and a name that must be absent."""
+        entry, layout = await run_script(execution), execution._spec.layout
+        paths = [entry.script_id.get_path(layout, name) for name in execution._file_names]
+        group = SimulatedTarget.store.get_script_group(paths[0])
+        sizes = {
+            path: group.expected.get_content(path).size for path in group.expected.list_files()
+        }
+        large_paths = [path for path, size in sizes.items() if size > 2 * LATER_OFFSET]
+        absent_paths = [path for path in paths if path not in sizes]
+        is_eligible = entry.outcome is ScriptOutcome.FINISHED and SERVER in group.copies
+        if is_eligible and large_paths and absent_paths:
+            candidates.append((group, large_paths[0], absent_paths[0]))
+        return entry
+
+    def corrupt_copy(server, offset):
+        group, path, _ = candidates[0]
+        write_bytes = methodcaller("write_bytes", offset, b"corrupt")
+        group.change_copy(server, methodcaller("change_file", path, write_bytes))
+
+    def run_hook_and_corrupt(store, name, server):
+        run_hook(store, name, server)
+        if name == "restart":
+            corrupt_copy(SERVER, FIRST_OFFSET)
+            if change in ("repair", "repair_and_return"):
+                group, *_ = candidates[0]
+                store.call_later(REPAIR_DELAY, group.change_copy, SERVER, lambda _: group.expected)
+
+    def change_and_run_follow_up(run, name):
+        group, path, absent_path = candidates[0]
+        match change:
+            case "later_offset":
+                corrupt_copy(SERVER, LATER_OFFSET)
+            case "other_copy":
+                corrupt_copy(max(group.copies), FIRST_OFFSET)
+            case "other_file":
+                inode = group.expected.inodes[path]
+                group.change_copy(SERVER, methodcaller("add_name", absent_path, inode))
+            case "repair_and_return":
+                corrupt_copy(SERVER, FIRST_OFFSET)
+        return run_follow_up(run, name)
+
+    ScriptExecution.run_script = run_and_record_script
+    SimulatedStore.run_hook = run_hook_and_corrupt
+    SimulatedRun._run_follow_up = change_and_run_follow_up
+
+
+@pytest.mark.parametrize(
+    ("change", "placement", "expected"),
+    [
+        ("none", "table", "pass"),
+        ("none", "chunks", "pass"),
+        ("repair", "table", "pass"),
+        ("later_offset", "table", "fail"),
+        ("other_file", "table", "fail"),
+        ("other_copy", "chunks", "fail"),
+        ("repair_and_return", "table", "fail"),
+    ],
+)
+def test_action_covers_only_the_script_damage_of_the_last_audit(change, placement, expected):
+    case = Case(
+        0,
+        StoreBehavior(placement),
+        load_seconds=11.0,
+        planned_faults=(create_fault("server", "kill", [SERVER], 0.1, 5.0),),
+        waivers=tuple(
+            {"kind": str(kind), "action": "kill", "reason": "known"} for kind in FindingKind
+        ),
+    )
+    cases = [case._replace(follow_ups=(name,)) for name in ("verify", "continue")]
+    for result in run_cases(cases, partial(corrupt_script_at_restart, change), 2):
+        assert result.report.outcome == "pass", result.report
+        assert result.report.finding_count
+        (report,) = result.follow_ups.values()
+        assert report.outcome == expected, result.follow_ups
