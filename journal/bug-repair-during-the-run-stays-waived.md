@@ -12,7 +12,10 @@ nothing in a verification or a continuation.
 
 **Cost.** One entry per repaired block in an existing metadata value.
 
-**Limit.** It omits scripted files, the probe file, and the repair of only some copies. It records nothing after a finding of
+**Limit.** It omits the probe file, and the repair of only some copies. It records nothing after a finding of
 missing or unreadable data or of a wrong size, which can hide damaged blocks.
+
+Scripted files [have digests](bug-waived-script-damage-at-another-offset.md) for this. No fix was tried for the probe file: its audit can
+skip blocks, so the lack of a finding proves no repair. `test_repair_of_the_probe_file_during_a_run_ends_its_waiver` is expected to fail.
 
 **Test.** `test_repair_during_the_run_ends_a_waiver`, in both directions.
