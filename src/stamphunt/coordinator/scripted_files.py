@@ -120,6 +120,11 @@ class ScriptedFiles:
         """Call it after `audit_files`."""
         return not self.get_evidence().pending_reasons
 
+    def compute_step_deadline(self) -> float:
+        """Return until when an unknown step can land, or -infinity without any."""
+        deadlines = (auditor.compute_step_deadline() for auditor in self._auditors.values())
+        return max(deadlines, default=-math.inf)
+
     def get_backlog(self) -> Backlog:
         """Implements RecheckSubjects. A script is a subject only once it has ended."""
         pending_seconds = self._queue.get_pending_seconds()
@@ -187,6 +192,10 @@ class ScriptedFiles:
             await wait_for_heal_windows(self._faults)
             await gather_results(item.compare_copies_again() for item in self._auditors.values())
             self.final_evidence = self.get_evidence()
+            if self.is_audited() and not any(
+                a.has_running_scripts for a in self._auditors.values()
+            ):
+                await self._environment.collector.record_script_damage(self._queue.copy_digests)
 
     async def judge_late_entries(self) -> None:
         """Call it after the faults with a finite duration have ended."""
