@@ -11,7 +11,7 @@ only while the original was at its first path.
 
 **Fix.** `owner.json` has a generation, which grows before and after each command that writes to the store.
 The latest one is also recorded under `$XDG_STATE_HOME/stamphunt/`, and a directory with an older one is
-refused. A copy that is used on another machine or by another user is not recognized.
+refused. A copy that is used on another machine or by another user [needs `--moved`](bug-restored-copy-without-a-counter.md).
 
 **Test.** `test_restored_backup_is_refused_once_the_files_have_changed` and
 `test_only_one_of_a_renamed_directory_and_its_copy_stays_usable` in `tests/end_to_end/test_ownership.py`.

@@ -11,7 +11,7 @@ each other's writes.
 | Record the directory's inode | Chosen. A rename keeps it, and a copy does not |
 
 A copy whose original is gone may be a move to another disk or an artifact of a CI job, so `verify` and
-`--continue-from` accept it. `clean` does not, because deleting cannot be undone. Two such copies on
+`--continue-from` accept it if [a counter](bug-restored-copy-without-a-counter.md) shows that it is current. `clean` does not, because deleting cannot be undone. Two such copies on
 different machines cannot see each other; only a record in the store would catch that.
 
 A continuation holds the earlier directory's lock from its verification until it has retired that

@@ -98,6 +98,14 @@ def _add_cluster(parser: argparse.ArgumentParser) -> None:
     )
 
 
+def _add_moved_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--moved",
+        action="store_true",
+        help="accept a copy of a run's directory whose original no longer exists",
+    )
+
+
 def _add_machine_options(parser: argparse.ArgumentParser) -> None:
     _add_cluster(parser)
     _add_host_config(parser)
@@ -188,11 +196,7 @@ def _add_run_commands(commands: _Commands) -> None:
     _add_machine_options(verify)
 
     for parser in (run, finish, clean, verify):
-        parser.add_argument(
-            "--moved",
-            action="store_true",
-            help="accept a copy of a run's directory whose original no longer exists",
-        )
+        _add_moved_option(parser)
 
     fault = commands.add("fault", "fault:mark_fault", "record a fault injected by another tool")
     fault.add_argument("location", type=Path, metavar="DIR", help=_LOCATION_HELP)
@@ -244,6 +248,7 @@ def _add_release_commands(commands: _Commands) -> None:
     campaign.add_argument(
         "--keep-files", action="store_true", help="do not `clean` the runs that pass"
     )
+    _add_moved_option(campaign)
 
     minimize = commands.add(
         "minimize", "minimize:minimize_failure", "reduce a failed run to the faults that cause it"

@@ -14,6 +14,7 @@ from stamphunt.deployment.campaign import (
     withdraw_finish_request,
 )
 from stamphunt.deployment.campaign_status import add_later_results
+from stamphunt.deployment.ownership import accept_moved_directory
 from stamphunt.deployment.result_summary import read_latest_summary
 from stamphunt.model.campaign import MAX_SEED, CampaignSettings
 from stamphunt.model.errors import ConfigurationError
@@ -22,6 +23,7 @@ from stamphunt.model.scenario import Duration
 from stamphunt.model.toml_file import convert_argument, reject_pipes
 from stamphunt.model.verdict import EXIT_CODES
 from stamphunt.report.campaign import describe_campaign, write_campaign_reports
+from stamphunt.runtime.run_directory import list_campaign_runs
 
 _DEFAULT_SEED_COUNT = 20
 
@@ -53,6 +55,8 @@ def finish_campaign(arguments: Namespace) -> int:
 
 
 def _complete_campaign(directory: Path, arguments: Namespace) -> int:
+    for path in list_campaign_runs(directory) if arguments.moved else ():
+        accept_moved_directory(path)
     campaign, error = run_campaign(directory, print_message)
     add_later_results(campaign, directory)
     summary = read_latest_summary(directory)

@@ -55,11 +55,7 @@ def start_run(arguments: Namespace) -> int:
 def end_run(arguments: Namespace) -> int:
     if (arguments.directory / CAMPAIGN_FILE).exists():
         from stamphunt.cli.campaign import finish_campaign
-        from stamphunt.deployment.ownership import accept_moved_directory
-        from stamphunt.runtime.run_directory import list_campaign_runs
 
-        for directory in list_campaign_runs(arguments.directory) if arguments.moved else ():
-            accept_moved_directory(directory)
         return finish_campaign(arguments)
     with _suspend_garbage_collection():
         from stamphunt.deployment.commands import finish_run

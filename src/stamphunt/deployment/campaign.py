@@ -8,7 +8,12 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
-from stamphunt.deployment.ownership import has_private_store
+from stamphunt.deployment.ownership import (
+    check_generation,
+    check_ownership,
+    has_private_store,
+    is_untracked_copy,
+)
 from stamphunt.deployment.run_launcher import RunLauncher, get_log_path
 from stamphunt.faults.replay import format_scenario
 from stamphunt.model.campaign import MAX_SEED, Campaign, CampaignRun, CampaignSettings
@@ -60,8 +65,22 @@ def run_campaign(
         campaign = read_json(directory / CAMPAIGN_FILE, Campaign)
         if campaign.is_finished:
             return campaign, None
+        _check_copied_runs(directory)
         runner = _CampaignRunner(directory.absolute(), campaign, on_progress)
         return campaign, asyncio.run(runner.run_jobs())
+
+
+def _check_copied_runs(directory: Path) -> None:
+    """Refuse a copy that needs `--moved`, before its stopped runs count as inconclusive."""
+    for path in files.list_campaign_runs(directory):
+        try:
+            spec = files.read_spec(path)
+            is_refused = not files.has_final_verdict(path) and is_untracked_copy(path, spec)
+        except ConfigurationError:
+            continue  # a damaged directory ends only its own run
+        if is_refused:
+            check_ownership(path, spec)
+            check_generation(path, spec)
 
 
 def request_finish(directory: Path) -> None:

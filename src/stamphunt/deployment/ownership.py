@@ -15,7 +15,7 @@ from msgspec import Struct, structs
 
 from stamphunt.archive.saved_shard import has_saved_history
 from stamphunt.coordinator.recorded_findings import read_recorded_status
-from stamphunt.metadata.version_file import MetadataDamagedError, VersionFile
+from stamphunt.metadata.version_file import VersionFile
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.output_files import (
     CLUSTER_LINK,
@@ -32,6 +32,7 @@ from stamphunt.runtime import run_directory as files
 from stamphunt.runtime.commit_marks import (
     get_state_directory,
     lacks_commits,
+    list_generation_paths,
     record_commit_marks,
     remove_commit_marks,
 )
@@ -50,6 +51,8 @@ class _DirectoryIdentity(Struct, frozen=True):
     lineage: str = ""
     generation: int = 0
     format_version: int = FORMAT_VERSION
+    # A restored copy often gets the inode of its deleted original. 0 if it is unknown.
+    lock_birth_time: float = 0.0
 
 
 def has_private_store(spec: RunSpec) -> bool:
@@ -94,23 +97,21 @@ def accept_moved_directory(directory: Path) -> None:
             files.write_json(directory / OWNER_FILE, _load_identity(directory))
         elif files.get_running_pid(directory):
             return
-        elif identity.inode == directory.stat().st_ino:
+        elif not _is_copy(directory, identity):
             # Its last commit may be in a disk image, or on a disk that a fault has wiped.
             check_ownership(directory, spec := files.read_spec(directory))
             remove_commit_marks(directory, spec)
         else:
-            _transfer_ownership(directory, identity)
+            _transfer_ownership(directory)
 
 
-def _transfer_ownership(directory: Path, identity: _DirectoryIdentity) -> None:
+def _transfer_ownership(directory: Path) -> None:
     """Make `directory` the original, so that its copies are refused, unless it is refused too."""
     spec = files.read_spec(directory)
     with contextlib.suppress(ConfigurationError):  # the command reports it, if it uses the store
         check_ownership(directory, spec)
-        check_generation(directory, spec)
-        current = _create_identity(directory)
-        identity = structs.replace(identity, path=current.path, inode=current.inode)
-        files.write_json(directory / OWNER_FILE, identity)
+        _check_not_outdated(directory, spec)
+        record_ownership(directory, earlier_directory=directory)
 
 
 @contextlib.contextmanager
@@ -128,8 +129,35 @@ def record_writes(directory: Path, spec: RunSpec) -> Iterator[None]:
 
 
 def check_generation(directory: Path, spec: RunSpec) -> None:
+    """Raise ConfigurationError if `directory` is outdated, or a copy that may be."""
+    _check_not_outdated(directory, spec)
+    if is_untracked_copy(directory, spec):
+        raise ConfigurationError(
+            f"{directory} is a copy of a run's directory, and may be outdated: "
+            f"{get_state_directory()} has no current counter of that run. If no "
+            "other copy has been resumed or continued since this one was made, pass --moved"
+        )
+
+
+def is_untracked_copy(directory: Path, spec: RunSpec) -> bool:
+    """Return whether `directory` is a copy whose later states this user would not have recorded."""
+    if has_private_store(spec) or not (identity := _read_identity(directory)):
+        return False
+    # A crash in `advance_generation` leaves the counter behind by one.
+    is_tracked = _read_generation(identity) >= max(identity.generation - 1, 1)
+    return not is_tracked and _is_copy(directory, identity)
+
+
+def _is_copy(directory: Path, identity: _DirectoryIdentity) -> bool:
+    current = _create_identity(directory)
+    birth_times = {identity.lock_birth_time, current.lock_birth_time} - {0.0}
+    return identity.inode != current.inode or len(birth_times) > 1
+
+
+def _check_not_outdated(directory: Path, spec: RunSpec) -> None:
     """Raise ConfigurationError if this machine has seen a later state of `directory`."""
-    if _has_later_generation(_load_identity(directory)):
+    identity = _load_identity(directory)
+    if _read_generation(identity) > identity.generation:
         raise ConfigurationError(
             f"{directory} is outdated, as after a restore from a backup: the run's files in the "
             "store were changed through a later state or another copy of it"
@@ -141,14 +169,13 @@ def check_generation(directory: Path, spec: RunSpec) -> None:
         )
 
 
-def _has_later_generation(identity: _DirectoryIdentity) -> bool:
-    try:
-        VersionFile(_get_generation_path(identity)).check_version(identity.generation, "")
-    except (NotADirectoryError, PermissionError):
-        pass  # without a state directory, this user has recorded no generation
-    except MetadataDamagedError:
-        return True
-    return False
+def _read_generation(identity: _DirectoryIdentity) -> int:
+    """Return the last generation of the lineage that this machine has recorded, or 0."""
+    generation = 0
+    for path in list_generation_paths(identity.lineage):
+        with contextlib.suppress(NotADirectoryError, PermissionError):
+            generation = max(generation, VersionFile(path).read_version())
+    return generation
 
 
 def advance_generation(directory: Path, spec: RunSpec) -> None:
@@ -158,18 +185,16 @@ def advance_generation(directory: Path, spec: RunSpec) -> None:
     lineage = identity.lineage or uuid.uuid5(uuid.uuid4(), os.fsencode(directory).hex()).hex
     identity = structs.replace(identity, lineage=lineage, generation=identity.generation + 1)
     files.write_json(directory / OWNER_FILE, identity)
-    path = _get_generation_path(identity)
-    with contextlib.suppress(OSError):
-        path.parent.mkdir(parents=True, exist_ok=True)
-        is_new, version_file = not path.exists(), VersionFile(path)
-        version_file.record_version(identity.generation)
-        version_file.sync_version()
-        if is_new:
-            sync_directory(path.parent)
-
-
-def _get_generation_path(identity: _DirectoryIdentity) -> Path:
-    return get_state_directory() / f"{identity.lineage}.version"
+    for path in list_generation_paths(lineage):
+        with contextlib.suppress(OSError):
+            path.parent.mkdir(parents=True, exist_ok=True)
+            is_new, version_file = not path.exists(), VersionFile(path)
+            version_file.record_version(identity.generation)
+            version_file.sync_version()
+            if is_new:
+                sync_directory(path.parent)
+            if version_file.read_version() == identity.generation:
+                return
 
 
 def _find_original(identity: _DirectoryIdentity, directory: Path) -> Path:
@@ -189,7 +214,11 @@ def _read_identity(directory: Path) -> _DirectoryIdentity | None:
 
 
 def _create_identity(directory: Path) -> _DirectoryIdentity:
-    return _DirectoryIdentity(os.fsencode(directory.absolute()), directory.stat().st_ino)
+    identity = _DirectoryIdentity(os.fsencode(directory.absolute()), directory.stat().st_ino)
+    with contextlib.suppress(OSError, ValueError, subprocess.CalledProcessError):  # no GNU `stat`
+        if (path := directory / LOCK_FILE).exists():
+            return structs.replace(identity, lock_birth_time=_read_birth_time(path))
+    return identity
 
 
 def _load_identity(directory: Path) -> _DirectoryIdentity:

@@ -101,6 +101,12 @@ def get_state_directory() -> Path:
     )
 
 
+def list_generation_paths(lineage: str) -> list[Path]:
+    """Return the file of a lineage's counter, and the fallback if that cannot be written."""
+    name = f"{lineage}.version"
+    return [get_state_directory() / name, SHARED_MEMORY_DIRECTORY / f"stamphunt-{name}"]
+
+
 def lacks_commits(directory: Path, spec: RunSpec) -> bool:
     own, shared, durable = _get_directories(directory, spec)
     paths = list(shared.glob("*"))
