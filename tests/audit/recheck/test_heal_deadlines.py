@@ -155,6 +155,27 @@ async def test_unfenced_write_may_zero_a_copy(tmp_path, next_event, expected_cou
     assert cluster.ledger.count == expected_count
 
 
+@pytest.mark.parametrize(("written_servers", "finding_count"), [([0], 1), ([0, 1, 2], 0)])
+async def test_copies_that_differ_at_a_write_fence_stay_queued(
+    tmp_path, written_servers, finding_count
+):
+    """The unknown write is overdue before its fence is, and every copy is legal by itself."""
+    async with start_cluster(tmp_path, **EARLY) as cluster:
+        await cluster.start_rechecks()
+        stamp = await cluster.write(7, servers=written_servers, outcome=RecordKind.WRITE_UNKNOWN)
+        for _ in range(2):
+            await wait_for_generations(cluster)
+        cluster.faults.advance(0.6 * WINDOW)
+        await cluster.append_record(RecordKind.WRITE_FENCED, 7, stamp)
+        for expected_count in 0, finding_count:
+            await wait_for_generations(cluster)
+            cluster.faults.advance(0.6 * WINDOW)
+            await wait_until(lambda count=expected_count: cluster.ledger.count >= count)
+            for _ in range(3):
+                await wait_for_generations(cluster)
+            assert cluster.ledger.count == expected_count
+
+
 @pytest.mark.parametrize(("written_servers", "may_be_lost"), [([0], True), ([0, 2], False)])
 async def test_waiver_covers_a_partial_comparison_only_with_a_correct_copy(
     tmp_path, written_servers, may_be_lost

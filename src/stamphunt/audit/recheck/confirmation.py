@@ -182,10 +182,16 @@ class OverdueBlocks:
                 self._apply_outcome(outcome, item.observation.addresses)
 
     def _apply_outcome(self, outcome: ComparisonOutcome, compared: Int64Array) -> None:
-        """A block that is right but being written is queued again by that write."""
+        """A block that is right but being written is queued again by that write.
+
+        The queue may have got that write or its fence already, so unequal copies stay in it.
+        """
         decided = np.setdiff1d(compared, outcome.void_addresses, True)
         if undecided := outcome.undecided:
-            suspects = undecided.observation.select_blocks(undecided.observation.select_suspects())
+            observation = undecided.observation
+            unequal = observation.addresses[observation.select_recent_disagreements()]
+            decided = np.setdiff1d(decided, unequal, True)
+            suspects = observation.select_blocks(observation.select_suspects())
             decided = np.setdiff1d(decided, suspects.addresses, True)
             count = sum(len(item.observation.addresses) for item in self._undecided)
             if len(suspects.addresses) and count < _MAX_BLOCKS:

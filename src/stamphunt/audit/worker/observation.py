@@ -80,8 +80,16 @@ class Observation(Struct, frozen=True, array_like=True):
 
     def select_disagreements(self) -> BoolArray:
         """Mark the quiescent blocks whose replicas are not equal."""
-        differs: BoolArray = (self.contents != self.contents[0]).any(axis=0)
-        return differs & self.history.is_quiescent & ~self.history.is_lost
+        return self._select_unequal() & self.history.is_quiescent & ~self.history.is_lost
+
+    def select_recent_disagreements(self) -> BoolArray:
+        """Mark the unequal blocks that are busy only because they changed after the generation."""
+        result: BoolArray = self.select_busy() & (self.history.states.flags == 0)
+        return result & self._select_unequal()
+
+    def _select_unequal(self) -> BoolArray:
+        result: BoolArray = (self.contents != self.contents[0]).any(axis=0)
+        return result
 
     def select_suspects(self) -> BoolArray:
         result: BoolArray = self.select_illegal().any(axis=0) | self.select_disagreements()
