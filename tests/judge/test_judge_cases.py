@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from stamphunt.findings.violations import build_finding
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.results import UNFENCED_UNKNOWN, WRITE_OPEN, JudgeCounts, Note
 from stamphunt.model.content import PREFILL_STAMP, make_stamp
@@ -106,6 +107,40 @@ def test_refusal_after_a_read_is_one_violation(history, consistency):
 
 
 @each_model
+@pytest.mark.parametrize("outcomes", [(), (UNKNOWN,)])
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+def test_refusal_after_a_read_restores_the_old_content(history, consistency, outcomes, order):
+    oldest, old, stamps = history.write(ACKNOWLEDGED), history.write(ACKNOWLEDGED), []
+    for _ in order:
+        stamps.append(history.write(*outcomes))
+        history.read(stamps[-1])
+    first, last = (stamps[index] for index in order)
+    history.append(REFUSED, first)
+    expected = [last] if consistency == "linearizable" else [old, last]
+    assert get_legal_stamps(history.judge(consistency)[0]) == expected
+    history.append(REFUSED, last)
+    assert get_legal_stamps(history.judge(consistency)[0]) == [old]
+    history.read(old)
+    history.read(oldest)
+    kinds = [FindingKind.REFUSED_WRITE_APPLIED] * 2 + [FindingKind.LOST_WRITE]
+    assert history.get_kinds(consistency) == kinds
+
+
+def test_restored_content_expires_again(history):
+    old, refused = history.write(ACKNOWLEDGED), [history.write() for _ in range(2)]
+    concurrent = history.write()
+    for stamp in refused:
+        history.read(stamp)
+    for stamp in refused:
+        history.append(REFUSED, stamp)
+    history.read(old)
+    history.read(concurrent)
+    history.read(old)
+    kinds = [FindingKind.REFUSED_WRITE_APPLIED] * 2 + [FindingKind.REVERTED_WRITE]
+    assert history.get_kinds("linearizable") == kinds
+
+
+@each_model
 def test_applied_refusal_does_not_hide_the_loss_of_a_later_write(history, consistency):
     old, refused = history.write(ACKNOWLEDGED), history.write(UNKNOWN)
     history.read(refused)
@@ -191,6 +226,50 @@ def test_mix_is_legal_only_under_regular_during_a_write(history, offset, kind, o
     _, (quiescent, stale) = history.judge("regular")
     assert (quiescent.kind, quiescent.found_bytes, quiescent.expected) == (kind, mix, [new])
     assert stale.kind == kind
+
+
+@pytest.mark.parametrize("offset", [40, 512, 700])
+@pytest.mark.parametrize("outcomes", [(), (UNKNOWN,), (UNKNOWN, FENCED)])
+@pytest.mark.parametrize("is_overwritten", [False, True])
+def test_refusal_of_a_write_that_a_mix_contains(
+    history, tmp_path, offset, outcomes, is_overwritten
+):
+    old, absent, refused = history.write(ACKNOWLEDGED), history.write(), history.write()
+    reader = history.read(mix := mix_blocks(refused, old, offset))
+    history.append(REFUSED, absent)
+    for outcome in outcomes:
+        history.append(outcome, refused)
+    legal = history.write(ACKNOWLEDGED) if is_overwritten else old
+    history.write(ACKNOWLEDGED, address=1)
+    judge = Judge(LAYOUT, "regular", tmp_path)
+    assert judge.apply(history.get_records()) == []
+    judge = Judge.restore(LAYOUT, "regular", tmp_path, judge.write_checkpoint())
+
+    history.append(REFUSED, refused)
+    (violation,) = judge.apply(history.get_records()[-1:])
+    assert (violation.kind, violation.content) == (FindingKind.REFUSED_WRITE_APPLIED, refused)
+    assert (violation.reader, violation.read_begin, violation.found_bytes) == (reader, 4, mix)
+    assert violation.expected == get_legal_stamps(judge) == [legal]
+    assert history.judge("regular")[1] == [violation]
+    finding = build_finding(LAYOUT, violation)
+    assert (finding.found_bytes, finding.first_wrong_byte) == (mix, 24)
+    assert finding.summary.startswith("A read returned a part of write 2:3, although")
+
+
+@pytest.mark.parametrize("outcomes", [(ACKNOWLEDGED,), (UNKNOWN, FENCED)])
+def test_mix_does_not_order_a_write(history, outcomes):
+    old, new = history.write(ACKNOWLEDGED), history.write()
+    history.read(mix_blocks(new, old, 512))
+    concurrent = history.write(ACKNOWLEDGED)
+    for outcome in outcomes:
+        history.append(outcome, new)
+    history.read(new)
+    assert history.get_kinds("regular") == []
+    assert new in get_legal_stamps(history.judge("regular")[0])
+    history.write(ACKNOWLEDGED)
+    history.read(new)
+    history.read(concurrent)
+    assert history.get_kinds("regular") == [FindingKind.LOST_WRITE] * 2
 
 
 @pytest.mark.parametrize("overlaps_write", [False, True])

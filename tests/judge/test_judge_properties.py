@@ -18,6 +18,7 @@ from tests.support.judge_histories import (
     MODELS,
     RandomHistory,
     SimulatedStore,
+    get_legal_stamps,
     get_writer_sequences,
 )
 from tests.support.judge_oracles import BlockOracle
@@ -94,6 +95,29 @@ def test_judge_equals_oracle(consistency, step_count, concurrency):
             raise
     assert kinds >= {FindingKind.LOST_WRITE, FindingKind.REFUSED_WRITE_APPLIED}
     assert (FindingKind.REVERTED_WRITE in kinds) == (consistency == "linearizable")
+
+
+def test_reads_of_a_refused_write_order_nothing():
+    """The oracle continues without those reads. `test_known_limits.py` has the two exceptions."""
+    refusal_count = 0
+    for seed in range(600):
+        history = generate_history(seed, 70, 1, 3 + seed % 5, error_rate=0.2 + seed % 3 * 0.2)
+        judge, oracle = Judge(LAYOUT, "linearizable", None), BlockOracle("linearizable")
+        records, has_refusal = history.get_records(), False
+        for position, row in enumerate(history.rows):
+            _, _, operation, _, _, kind, _ = row
+            is_running = operation in oracle.get_running_writes()
+            judge.apply(records[position : position + 1])
+            if oracle.apply_row(position, row) and kind != RecordKind.READ_RESULT:
+                if kind != RecordKind.WRITE_REFUSED or not is_running:
+                    break
+                oracle.reads = [read for read in oracle.reads if read.stamp != operation]
+                refusal_count, has_refusal = refusal_count + 1, True
+            if has_refusal:
+                judge.check_invariants()
+                expected = oracle.get_legal_stamps(position + 1, position + 2)
+                assert get_legal_stamps(judge) == expected, f"seed={seed}"
+    assert refusal_count > 100
 
 
 @pytest.mark.parametrize(

@@ -2,8 +2,9 @@
 
 from collections.abc import Sequence
 
-from stamphunt.model.content import split_stamp
-from stamphunt.model.findings import ClientRequest, Operation
+from stamphunt.judge.results import Violation
+from stamphunt.model.content import make_stamp, split_stamp
+from stamphunt.model.findings import ClientRequest, Operation, Stamp
 from stamphunt.model.run import RunSpec
 from stamphunt.targets.registry import load_adapter
 
@@ -33,3 +34,17 @@ def find_request(spec: RunSpec, reader: int, operations: Sequence[Operation]) ->
         if (item.writer, item.sequence) == (writer, sequence)
     )
     return create_request(spec, spec.get_writer_client(writer), *next(ranges, (None, None)))
+
+
+def find_contradicted_request(
+    spec: RunSpec, violation: Violation, operations: Sequence[Operation]
+) -> ClientRequest | None:
+    """Describe the last read of the content before the write outcome that proves `violation`."""
+    stamp = Stamp(*split_stamp(violation.content))
+    reads = (
+        item
+        for item in operations
+        if item.returned == stamp and item.end is not None and item.end <= violation.position
+    )
+    read = max(reads, key=lambda item: item.begin, default=None)
+    return find_request(spec, make_stamp(read.writer, read.sequence), operations) if read else None

@@ -76,7 +76,10 @@ def build_finding(
     address, content = violation.address, violation.content
     file_index, block = split_address(address)
     found_bytes = violation.found_bytes or b""
-    if content >= 0:
+    found = describe_stamp(content)
+    if violation.found_bytes is not None:
+        found = f"a part of {found}"
+    elif content >= 0:
         found_bytes = generate_block(layout, address, content)
     witness_stamp, order_proof = _find_proven_witness(violation, operations)
     witness = describe_stamp(witness_stamp) if witness_stamp else None
@@ -84,7 +87,7 @@ def build_finding(
     if len(found_bytes) == layout.block_size:
         expected = violation.expected[:_MAX_COMPARED_STAMPS]
         first_wrong_byte = find_first_wrong_byte(layout, address, found_bytes, expected)
-    summary = summarize_violation(violation, describe_stamp(content), witness)
+    summary = summarize_violation(violation, found, witness)
     if violation.kind in FILE_KINDS:
         summary = summarize_file_defect(layout, address, content)
     read = _find_violating_read(violation, operations)
@@ -161,6 +164,7 @@ def _add_violating_read(violation: Violation, operations: Sequence[Operation]) -
     writer, sequence = split_stamp(violation.reader)
     if _find_violating_read(violation, operations) or violation.read_begin < 0:
         return list(operations)
+    is_whole_stamp = violation.content >= 0 and violation.found_bytes is None
     read = Operation(
         type="read",
         writer=writer,
@@ -168,6 +172,6 @@ def _add_violating_read(violation: Violation, operations: Sequence[Operation]) -
         begin=violation.read_begin,
         end=violation.position,
         outcome="returned",
-        returned=decode_stamp(violation.content) if violation.content >= 0 else None,
+        returned=decode_stamp(violation.content) if is_whole_stamp else None,
     )
     return sorted([*operations, read], key=lambda item: item.begin)

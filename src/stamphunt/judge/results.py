@@ -19,8 +19,10 @@ class Violation(Struct, kw_only=True, tag=True):
     kind: FindingKind
     content: int  # content ID of what the read returned
     expected: list[int]  # stamps that were legal for the read, ascending; a long list is truncated
-    found_bytes: bytes | None = None  # only for negative content that came with a payload
-    reader: int = 0  # the read's operation; 0 if a refusal completes the proof
+    # For negative content that came with a payload. With a stamp as `content`: the mix that
+    # contained a part of that write, or no bytes if they were evicted.
+    found_bytes: bytes | None = None
+    reader: int = 0  # the read's operation; 0 if an outcome contradicts a read of a whole stamp
     read_begin: int = -1  # position of the read's registration; -1 if there is no open read
     witness: int = 0  # stamp of the version that proves the violation; 0 if none is needed
     log_position: int = -1  # index in the journal of the record at `position`, if it is known

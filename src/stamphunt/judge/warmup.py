@@ -8,7 +8,14 @@ from stamphunt.judge.ordering import warmup as ordering
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.content import FIRST_CLIENT_WRITER, make_stamp
 from stamphunt.model.layout import Layout
-from stamphunt.model.records import RECORD_DTYPE, RecordKind, make_control_record
+from stamphunt.model.records import (
+    FLAG_HAS_PAYLOAD,
+    RECORD_DTYPE,
+    RecordKind,
+    encode_payload,
+    make_control_record,
+)
+from stamphunt.stamp.blocks import generate_block, identify_bytes
 
 LAYOUT = Layout(
     run_id=1,
@@ -45,6 +52,16 @@ def _create_changed_read() -> RecordArray:
     return records
 
 
+def _create_mixed_read() -> RecordArray:
+    write, read = (make_stamp(FIRST_CLIENT_WRITER, sequence) for sequence in (1, 2))
+    steps = [(RecordKind.READ_BEGIN, read), (RecordKind.READ_RESULT, read)]
+    records = _number_steps([(RecordKind.WRITE_INTENT, write), *steps])
+    data = generate_block(LAYOUT, 0, write)[:256].ljust(LAYOUT.block_size, b"\0")
+    records["count"] = 1
+    records["content"][-1], records["flags"][-1] = identify_bytes(LAYOUT, 0, data), FLAG_HAS_PAYLOAD
+    return np.concatenate((records, encode_payload(data)))
+
+
 def _number_steps(steps: list[tuple[RecordKind, int]]) -> RecordArray:
     rows = [
         (0, 0, operation, number, 32, kind, 0) for number, (kind, operation) in enumerate(steps, 1)
@@ -63,5 +80,6 @@ def load_kernels() -> None:
     judge = Judge(LAYOUT, "regular", None)
     judge.apply(_create_changed_read())
     judge.record_late_read(judge.find_last_reads(np.array([0]))[0])
+    Judge(LAYOUT, "regular", None).apply(_create_mixed_read())
     lookup.load_kernels()
     ordering.load_kernels(LAYOUT)

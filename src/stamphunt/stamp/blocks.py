@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 from msgspec import structs
 
-from stamphunt.model.arrays import BoolArray
+from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.content import SECTOR_SIZE, split_stamp
 from stamphunt.model.findings import SectorRun
 from stamphunt.model.layout import Layout, split_address
@@ -34,6 +34,29 @@ def identify_bytes(layout: Layout, address: int, data: bytes) -> int:
     return int(contents[0])
 
 
+def _identify_payload_words(
+    layout: Layout, address: int, data: bytes, stamps: Iterable[int]
+) -> Int64Array:
+    """Return for each word of `data` the one of `stamps` with that payload word, or _NO_STAMP."""
+    words = np.frombuffer(data, np.int64)
+    is_payload = np.arange(len(words)) % SECTOR_WORDS >= HEADER_WORDS
+    word_stamps = np.full(len(words), _NO_STAMP)
+    for stamp in stamps:
+        expected_words = np.frombuffer(generate_block(layout, address, stamp), np.int64)
+        word_stamps[is_payload & (words == expected_words)] = stamp
+    return word_stamps
+
+
+def find_contained_stamps(
+    layout: Layout, address: int, data: bytes, stamps: Iterable[int]
+) -> list[int]:
+    """Return those of `stamps` of which `data` has a whole payload word, in ascending order.
+
+    A header is no proof: a split inside it can join two stamps to a third one.
+    """
+    return sorted({*_identify_payload_words(layout, address, data, stamps).tolist()} - {_NO_STAMP})
+
+
 def is_mix_of(layout: Layout, address: int, data: bytes, stamps: Iterable[int]) -> bool:
     """Return whether `data` consists of pieces of the versions `stamps`, split at any bytes.
 
@@ -49,11 +72,7 @@ def is_mix_of(layout: Layout, address: int, data: bytes, stamps: Iterable[int]) 
         return np.equal(found, expected)
 
     words = found.view(np.int64)
-    is_payload = np.arange(len(words)) % SECTOR_WORDS >= HEADER_WORDS
-    word_stamps = np.full(len(words), _NO_STAMP)
-    for stamp in stamps:
-        expected_words = np.frombuffer(generate_block(layout, address, stamp), np.int64)
-        word_stamps[is_payload & (words == expected_words)] = stamp
+    word_stamps = _identify_payload_words(layout, address, data, stamps)
     identified_indexes = np.flatnonzero(word_stamps != _NO_STAMP)
     payload_stamps = set(word_stamps[identified_indexes].tolist())
     # One flipped bit can turn a header's stamp into another one of the same writer.

@@ -34,6 +34,18 @@ async def test_replicas_separate_stale_read_from_lost_write(
     assert [operation.type for operation in finding.operations] == ["write", "write", "read"]
 
 
+async def test_refusal_names_the_request_of_the_earlier_read(tmp_path):
+    async with start_cluster(tmp_path) as cluster:
+        refused = await cluster.write(7, servers=[], outcome=None)
+        await cluster.record_read(7, refused)
+        await cluster.append_record(RecordKind.WRITE_REFUSED, 7, refused)
+        await cluster.collector.wait_until_caught_up(await cluster.history.wait_for_judges())
+    (finding,) = cluster.ledger.findings
+    assert (finding.kind, finding.source) == ("refused_write_applied", "read")
+    request = finding.request
+    assert (request.host, request.offset, request.length) == ("client host 0", 7 * 4096, 4096)
+
+
 async def test_finding_stands_without_replicas(tmp_path):
     async with start_cluster(tmp_path) as cluster:
         old = await cluster.write(7)

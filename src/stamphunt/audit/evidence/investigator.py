@@ -18,6 +18,7 @@ from stamphunt.findings.classification import (
     locate_fault,
     refine_finding,
 )
+from stamphunt.findings.requests import find_contradicted_request
 from stamphunt.findings.violations import build_finding
 from stamphunt.judge.client import HistoryClient
 from stamphunt.judge.results import Violation
@@ -89,6 +90,8 @@ class Investigator:
             self._get_history_since_read(violation, contents),
         )
         finding = build_finding(layout, violation, operations)
+        if not violation.reader:
+            finding.request = find_contradicted_request(self._context.spec, violation, operations)
         server_count = self._context.spec.get_node_count("server")
         if (serving := decode_server(violation.record_flags, server_count, servers)) is not None:
             finding.served_by = self.locator.registry.get_name(serving)

@@ -5,11 +5,12 @@ from typing import NamedTuple
 
 import numpy as np
 
+from stamphunt.judge.block_index.outcomes import MixedRead
 from stamphunt.judge.results import ContentChange, Violation
 from stamphunt.judge.rule import heap as h
 from stamphunt.judge.rule.reads import apply_changed_read
 from stamphunt.judge.rule.state import JudgeState
-from stamphunt.judge.rule.versions import can_land, has_tombstone
+from stamphunt.judge.rule.versions import can_land, has_tombstone, mark_partly_observed
 from stamphunt.model.content import (
     PREFILL_STAMP,
     SECTOR_SIZE,
@@ -21,7 +22,7 @@ from stamphunt.model.content import (
 from stamphunt.model.findings import FILE_KINDS, FindingKind, classify_content
 from stamphunt.model.layout import BLOCK_MASK, Layout
 from stamphunt.model.records import RecordKind
-from stamphunt.stamp.blocks import generate_block, is_mix_of
+from stamphunt.stamp.blocks import find_contained_stamps, generate_block, is_mix_of
 
 MAX_EXPECTED_STAMPS = 256
 _MAX_MIXED_BYTES = 4 << 20
@@ -100,6 +101,8 @@ class Classifier:
                 self.mixed_count += read != 0
                 if data is None:
                     self.admit_missing_bytes(subject.content, int(read != 0))
+                else:
+                    self._mark_mixed_versions(subject, read, data)
                 self._remember_mix(subject.content, data)
                 return None
             self._state.outcomes.add_judged_bytes(subject.content)
@@ -119,8 +122,8 @@ class Classifier:
         kind, content = FindingKind.REFUSED_WRITE_APPLIED, stamp
         if outcome == RecordKind.WRITE_NOT_ISSUED:
             kind = FindingKind.FOREIGN_BLOCK
+        version = h.look_up_node(heap, stamp, subject.address)
         if not is_refusal:
-            version = h.look_up_node(heap, stamp, subject.address)
             kind, content = FindingKind.LOST_WRITE, heap.item(version + h.SUCCESSOR)
         if not self.admit_finding(subject.address, kind, content):
             return None
@@ -129,6 +132,10 @@ class Classifier:
         if is_refusal:
             others = {*violation.expected, *self._get_replaced_stamps(subject)} - {stamp}
             violation.expected = sorted(others)[:MAX_EXPECTED_STAMPS]
+            read = self._state.outcomes.find_mixed_read(subject.address, stamp)
+            if read is not None and not heap[version + h.FLAGS] & h.OBSERVED:
+                violation.reader, violation.read_begin = read.operation, read.begin
+                violation.found_bytes = self.mixed_bytes.get(read.content, b"")
         else:
             violation.expected = [stamp]
         return violation
@@ -210,7 +217,8 @@ class Classifier:
         witness = successor
         visited = {stamp}
         while successor not in visited:
-            if heap[node + h.APPLIED] < floor if node else not flags & h.REVERTIBLE:
+            is_revertible = heap[h.IS_LINEARIZABLE] and flags & h.REVERTIBLE
+            if heap[node + h.APPLIED] < floor if node else not is_revertible:
                 return FindingKind.LOST_WRITE, None
             if node and heap[node + h.EXPIRY] >= begin:
                 break
@@ -283,8 +291,7 @@ class Classifier:
         stamps = self._get_legal_stamps(subject.address, read)
         if get_defect(subject.content) == Defect.TORN:
             # Among thousands of stamps some byte matches by chance, so compare whole sectors.
-            found = np.frombuffer(data, "<i8")[_STAMP_OFFSET // 8 :: SECTOR_SIZE // 8]
-            return set(found.tolist()) <= set(stamps)
+            return _get_sector_stamps(data) <= set(stamps)
         return is_mix_of(self._layout, subject.address, data, stamps)
 
     def _is_lasting_mix(self, subject: Subject, read: int) -> bool:
@@ -318,9 +325,31 @@ class Classifier:
         )
         return bool(((found == expected) | (found == 0)).all())
 
+    def _mark_mixed_versions(self, subject: Subject, read: int, data: bytes) -> None:
+        """Mark the unacknowledged writes in the legal mix `data`, whose refusal is a violation."""
+        heap, address, versions = self._state.heap, subject.address, {}
+        stamps = set(self._get_legal_stamps(address, read))
+        if get_defect(subject.content) == Defect.TORN:
+            stamps &= _get_sector_stamps(data)
+        for stamp in stamps:
+            version = h.look_up_node(heap, stamp, address)
+            flags = heap.item(version + h.FLAGS)
+            if flags & h.OUTCOME_MASK <= h.UNKNOWN and not flags & h.PARTLY_OBSERVED:
+                versions[stamp] = version
+        begin = heap.item(read + h.BEGIN) if read else -1
+        for stamp in find_contained_stamps(self._layout, address, data, versions):
+            mark_partly_observed(heap, subject.block, versions[stamp])
+            self._state.outcomes.add_mixed_read(
+                address, stamp, MixedRead(subject.operation, begin, subject.content)
+            )
+
     def _remember_mix(self, content: int, data: bytes | None) -> None:
         if data is not None:
             self.mixed_bytes[content] = data
             if len(self.mixed_bytes) * len(data) > _MAX_MIXED_BYTES:
                 del self.mixed_bytes[evicted := next(iter(self.mixed_bytes))]
                 self._state.outcomes.add_judged_bytes(evicted)
+
+
+def _get_sector_stamps(data: bytes) -> set[int]:
+    return set(np.frombuffer(data, "<i8")[_STAMP_OFFSET // 8 :: SECTOR_SIZE // 8].tolist())

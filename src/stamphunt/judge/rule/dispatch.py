@@ -108,7 +108,8 @@ def _apply_write(
                 return ILLEGAL_OUTCOME
             writes.acknowledge_write(heap, block, version)
         else:
-            if heap[version + h.FLAGS] & h.OBSERVED and not is_handled:
+            read_flags = h.OBSERVED | (0 if heap[h.IS_LINEARIZABLE] else h.PARTLY_OBSERVED)
+            if heap[version + h.FLAGS] & read_flags and not is_handled:
                 return ILLEGAL_OUTCOME
             outcome = h.NOT_ISSUED if b.is_not_issued(records, record) else h.REFUSED
             writes.refuse_write(heap, block, version, outcome)

@@ -21,6 +21,8 @@ OBSERVED = 8  # a read returned it
 RETIRED = 16  # no open or future read may return it
 INITIAL = 32  # no client issued it, as with zeros and the prefill; it is not counted as a write
 REVERTIBLE = 64  # retired only because a read returned a write that was never acknowledged
+# Only `linearizable` sets REVERTIBLE, so `regular` uses its bit.
+PARTLY_OBSERVED = REVERTIBLE  # it is not acknowledged, and a legal mix contained a part of it
 FLAG_COMBINATIONS = 128
 INITIAL_FLAGS = INITIAL | ACKNOWLEDGED | OBSERVED
 NOT_ISSUED = INITIAL | REFUSED  # an intent whose write never started

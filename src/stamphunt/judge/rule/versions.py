@@ -227,6 +227,47 @@ def expire_predecessors(heap: Words, block: int, version: int, saved: int) -> No
 
 
 @subroutine
+def has_other_saved_version(heap: Words, block: int, version: int) -> bool:
+    link = heap[block + h.APPLIED_LIST + h.NEXT]
+    while link != block + h.APPLIED_LIST:
+        other = link - h.BLOCK_LINK
+        if other != version and is_saved(heap, heap[other + h.FLAGS]):
+            return True
+        link = heap[link + h.NEXT]
+    return False
+
+
+@subroutine
+def _recompute_expiry(heap: Words, block: int, version: int) -> None:
+    """Set EXPIRY and SUCCESSOR from the saved versions that are not retired."""
+    heap[version + h.EXPIRY], heap[version + h.SUCCESSOR] = h.NEVER, 0
+    link = heap[block + h.ORDERED_LIST + h.NEXT]
+    while link != block + h.ORDERED_LIST:
+        other = link - h.ORDERED_LINK
+        flags, last_begin = heap[other + h.FLAGS], heap[other + h.LAST_BEGIN]
+        if (
+            other != version
+            and not flags & h.RETIRED
+            and is_saved(heap, flags)
+            and heap[version + h.ORDERED] < last_begin <= heap[other + h.EXPIRY]
+        ):
+            heap[version + h.EXPIRY] = heap[other + h.ORDERED]
+            heap[version + h.SUCCESSOR] = heap[other + h.KEY]
+            return
+        link = heap[link + h.NEXT]
+
+
+@subroutine
+def restore_predecessors(heap: Words, block: int, version: int) -> None:
+    """Undo `expire_predecessors` for the retired `version`, under `linearizable`."""
+    link = heap[block + h.ORDERED_LIST + h.NEXT]
+    while link != block + h.ORDERED_LIST:
+        if heap[link - h.ORDERED_LINK + h.SUCCESSOR] == heap[version + h.KEY]:
+            _recompute_expiry(heap, block, link - h.ORDERED_LINK)
+        link = heap[link + h.NEXT]
+
+
+@subroutine
 def _prepare_retirement(heap: Words, version: int, watermark: int) -> bool:
     """Return False to keep an expired version until its successor's outcome is known to all reads.
 
@@ -292,6 +333,13 @@ def retire_settled_version(heap: Words, block: int, stamp: int) -> bool:
     retire_version(heap, block, version)
     dispose_if_unused(heap, version)
     return True
+
+
+@kernel
+def mark_partly_observed(heap_array: Int64Array, block: int, version: int) -> None:
+    heap = get_words(heap_array)
+    set_flags(heap, version, heap[version + h.FLAGS] | h.PARTLY_OBSERVED)
+    heap[block + h.IS_DIRTY] = 1
 
 
 @kernel

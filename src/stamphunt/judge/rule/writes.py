@@ -24,6 +24,8 @@ def _set_outcome(heap: Words, block: int, version: int, outcome: int) -> None:
         heap[block + (h.UNKNOWN_COUNT if flags & h.UNKNOWN else h.OPEN_COUNT)] -= 1
         heap[block + h.LAST_WRITE_END] = heap[h.NOW]
         h.remove_link(heap, version + h.WRITER_LINK)
+    if outcome == h.ACKNOWLEDGED and not heap[h.IS_LINEARIZABLE]:
+        flags &= ~h.PARTLY_OBSERVED
     versions.set_flags(heap, version, flags & ~h.OUTCOME_MASK | outcome)
 
 
@@ -88,7 +90,11 @@ def refuse_write(heap: Words, block: int, version: int, outcome: int) -> None:
     """`outcome` is REFUSED or NOT_ISSUED."""
     flags = heap[version + h.FLAGS]
     _set_outcome(heap, block, version, outcome)
-    # A saved version has been reported, and stays because it has replaced its predecessors.
-    if not flags & h.RETIRED and not versions.is_saved(heap, flags):
-        versions.retire_version(heap, block, version)
+    if not flags & h.RETIRED:
+        if not versions.is_saved(heap, flags):
+            versions.retire_version(heap, block, version)
+        # A saved version stays if its predecessors may be retired, as after its write fence.
+        elif versions.can_land(flags) and versions.has_other_saved_version(heap, block, version):
+            versions.retire_version(heap, block, version)
+            versions.restore_predecessors(heap, block, version)
     versions.dispose_if_unused(heap, version)
