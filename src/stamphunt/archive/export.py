@@ -2,8 +2,9 @@
 
 Each request is its own process, because a client may have several open on one block. Values are
 content IDs. A read of invalid bytes ends with `info` unless the run reported it, because only the
-bytes tell a legal mix of versions from a torn block. Events are in the order in which the judge got
-them, except that a call with a late outcome has its true interval.
+bytes tell a legal mix of versions from a torn block. A mix that was reported for a part of a
+refused write has that write's value. Events are in the order in which the judge got them, except
+that a call with a late outcome has its true interval.
 """
 
 import itertools
@@ -35,6 +36,8 @@ from stamphunt.model.records import RECORD_DTYPE, RecordKind
 _BLOCKS_PER_BATCH = 1 << 13
 _LATE_OFFSET = 1 << 62  # added to the log position of a late event, to mark it
 
+_RefusedStamps = dict[tuple[int, int], int]  # by the address and the operation of the read
+
 
 def export_history(run_directory: Path, stream: BinaryIO) -> None:
     """A shard ends at its first lost record, and ConfigurationError is raised after the last."""
@@ -65,7 +68,8 @@ def _format_shard(layout: Layout, saved: SavedShard, problems: list[str]) -> Ite
 
     late_events = find_late_events(layout, read_intact_records)
     try:
-        exporter = ShardExporter(layout, _read_invalid_reads(saved), late_events)
+        invalid_reads, refused_stamps = _read_invalid_reads(saved)
+        exporter = ShardExporter(layout, invalid_reads, late_events, refused_stamps)
     except DamagedFileError as error:
         problems.append(str(error))
         return
@@ -79,18 +83,25 @@ def _format_shard(layout: Layout, saved: SavedShard, problems: list[str]) -> Ite
             return
 
 
-def _read_invalid_reads(saved: SavedShard) -> PairSet:
-    """Return the address and log position of each read whose invalid bytes the judge reported."""
-    pairs = PairSet()
+def _read_invalid_reads(saved: SavedShard) -> tuple[PairSet, _RefusedStamps]:
+    """Return the address and log position of each read whose invalid bytes the judge reported.
+
+    Also return the mixes that it reported at a refusal.
+    """
+    pairs, refused_stamps = PairSet(), {}
     for batch in EventLog(saved.store, saved.read_checkpoint().event_files).iterate_batches():
-        if found := [item for item in batch if isinstance(item, Violation) and item.content < 0]:
+        violations = [item for item in batch if isinstance(item, Violation)]
+        for item in violations:
+            if item.content >= 0 and item.found_bytes is not None:
+                refused_stamps[item.address, item.reader] = item.content
+        if found := [item for item in violations if item.content < 0]:
             # Format 1 has only positions, which are log positions.
             rows = [
                 (item.address, item.position if item.log_position < 0 else item.log_position)
                 for item in found
             ]
             pairs.add(*np.array(rows).T)
-    return pairs
+    return pairs, refused_stamps
 
 
 class _PrefillRanges:
@@ -117,7 +128,11 @@ class _PrefillRanges:
 
 class ShardExporter:
     def __init__(
-        self, layout: Layout, invalid_reads: PairSet, late_events: RecordArray | None = None
+        self,
+        layout: Layout,
+        invalid_reads: PairSet,
+        late_events: RecordArray | None = None,
+        refused_stamps: _RefusedStamps | None = None,
     ) -> None:
         """`late_events` replace the events that the log gives for their operations."""
         self.stage = OrderingStage(layout)
@@ -128,6 +143,7 @@ class ShardExporter:
             marked["number"], marked["log_position"] = 0, _LATE_OFFSET + marked["log_position"]
             self.stage.add_events(marked)
         self._invalid_reads = invalid_reads
+        self._refused_stamps = refused_stamps or {}
         self._texts = kernels.create_texts(layout)
         self._numbers = np.zeros(WRITER_LIMIT, np.int64)
         self._operations = create_map()
@@ -154,6 +170,11 @@ class ShardExporter:
         is_reported = self._invalid_reads.select_present(
             records["address"][indexes], log_positions[indexes] % _LATE_OFFSET
         )
+        for index in indexes[~is_reported].tolist() if self._refused_stamps else ():
+            read = records["address"].item(index), records["operation"].item(index)
+            if kinds[index] == RecordKind.READ_RESULT and read in self._refused_stamps:
+                records["content"][index] = self._refused_stamps[read]
+        is_reported |= records["content"][indexes] >= 0
         kinds[indexes[~is_reported]] = RecordKind.READ_ABANDONED
         self.position = int(positions[count]) if self.has_gap else self.stage.position
         records = np.compress(mask[:count], records[:count])

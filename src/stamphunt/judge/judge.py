@@ -89,6 +89,9 @@ class Judge(FailureGuard):
         judge._classifier.mixed_count = progress.mixed_count
         judge._classifier.assumed_mix_count = progress.assumed_mix_count
         judge._classifier.mixed_bytes = progress.mixed_bytes
+        judge._classifier.mixed_reads = {
+            (read.address, read.stamp): read for read in progress.mixed_reads
+        }
         judge.check_invariants()
         return judge
 
@@ -274,6 +277,7 @@ class Judge(FailureGuard):
             mixed_count=self._classifier.mixed_count,
             assumed_mix_count=self._classifier.assumed_mix_count,
             mixed_bytes=self._classifier.mixed_bytes,
+            mixed_reads=list(self._classifier.mixed_reads.values()),
         )
         return checkpoint.write_checkpoint(self._state, progress)
 

@@ -58,6 +58,16 @@ class LastRead(Struct, array_like=True):
     content: int = 0  # the stamp that it returned
 
 
+class MixedRead(Struct, array_like=True):
+    """The first read whose legal mix contained a part of the unacknowledged write `stamp`."""
+
+    address: int
+    stamp: int
+    operation: int
+    begin: int  # -1 if the read was abandoned
+    content: int
+
+
 class Note(Struct, tag=True):
     """The payload of a NOTE record."""
 

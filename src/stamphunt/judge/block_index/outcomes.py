@@ -2,8 +2,7 @@
 
 It holds tombstones (refused, fenced and revertible versions, and abandoned reads), the findings
 that were reported, invalid contents that need no bytes any more, mixes that were read while no
-call was running, the first mix that contained an unacknowledged write, and where a file's defect
-was first seen.
+call was running, and where a file's defect was first seen.
 A row is `(hash, address, key, tag, *values)`.
 """
 
@@ -22,7 +21,6 @@ _TOMBSTONE_TAG = 0
 _FIRST_VALUE_TAG = -1
 _JUDGED_BYTES_TAG = -2
 _MISSING_BYTES_TAG = -3
-_MIXED_READ_TAG = -4
 _FINDING_TAGS = {kind: 1 + index for index, kind in enumerate(FindingKind)}
 _MULTIPLIER = 0x2545F4914F6CDD1D
 _HASH_MASK = (1 << 62) - 1
@@ -35,12 +33,6 @@ class Tombstone(NamedTuple):
     last_begin: int
     expiry: int
     successor: int
-
-
-class MixedRead(NamedTuple):
-    operation: int
-    begin: int  # -1 if the read was abandoned
-    content: int
 
 
 class OutcomeIndex:
@@ -57,14 +49,6 @@ class OutcomeIndex:
     def find_tombstone(self, address: int, key: int) -> Tombstone | None:
         values = self._find_values((address, key, _TOMBSTONE_TAG))
         return None if values is None else Tombstone(*values)
-
-    def add_mixed_read(self, address: int, stamp: int, read: MixedRead) -> None:
-        self._buffer[address, stamp, _MIXED_READ_TAG] = [*read, 0]
-        self._flush_if_full()
-
-    def find_mixed_read(self, address: int, stamp: int) -> MixedRead | None:
-        values = self._find_values((address, stamp, _MIXED_READ_TAG))
-        return None if values is None else MixedRead(*values[:-1])
 
     def add_finding(
         self, address: int, kind: FindingKind, content: int, position: int, repeat_interval: float

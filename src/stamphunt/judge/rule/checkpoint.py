@@ -9,6 +9,7 @@ import zstandard
 
 from stamphunt.judge.block_index.files import CorruptFileError, get_body, map_file, verify_contents
 from stamphunt.judge.block_index.segment import select_segment_paths
+from stamphunt.judge.results import MixedRead
 from stamphunt.judge.rule import cache
 from stamphunt.judge.rule import heap as h
 from stamphunt.judge.rule.state import JudgeState
@@ -26,6 +27,7 @@ class Progress(msgspec.Struct, kw_only=True):
     mixed_count: int
     assumed_mix_count: int = 0
     mixed_bytes: dict[int, bytes]
+    mixed_reads: list[MixedRead] = []
 
 
 class _RuleManifest(msgspec.Struct, kw_only=True):

@@ -5,8 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from stamphunt.judge.block_index.outcomes import MixedRead
-from stamphunt.judge.results import ContentChange, Violation
+from stamphunt.judge.results import ContentChange, MixedRead, Violation
 from stamphunt.judge.rule import heap as h
 from stamphunt.judge.rule.reads import apply_changed_read
 from stamphunt.judge.rule.state import JudgeState
@@ -26,6 +25,7 @@ from stamphunt.stamp.blocks import find_contained_stamps, generate_block, is_mix
 
 MAX_EXPECTED_STAMPS = 256
 _MAX_MIXED_BYTES = 4 << 20
+_MAX_MIXED_READS = 1 << 14
 _FILE_DEFECT_REPEAT_NANOSECONDS = 1_000_000_000  # a waiver may cover only the earlier observations
 _STAMP_OFFSET = 24  # in a sector; the bytes before it depend only on the location
 
@@ -48,6 +48,8 @@ class Classifier:
         self.assumed_mix_count = 0  # a part of `mixed_count`: the bytes were not journaled
         # Recent legal mixes by content ID, because clients journal equal bytes only once.
         self.mixed_bytes: dict[int, bytes] = {}
+        # Recent ones by address and stamp. They are evidence only: PARTLY_OBSERVED decides.
+        self.mixed_reads: dict[tuple[int, int], MixedRead] = {}
 
     def admit_finding(self, address: int, kind: FindingKind, content: int) -> bool:
         """Return whether the finding is new, or is due to be reported again."""
@@ -132,10 +134,11 @@ class Classifier:
         if is_refusal:
             others = {*violation.expected, *self._get_replaced_stamps(subject)} - {stamp}
             violation.expected = sorted(others)[:MAX_EXPECTED_STAMPS]
-            read = self._state.outcomes.find_mixed_read(subject.address, stamp)
-            if read is not None and not heap[version + h.FLAGS] & h.OBSERVED:
-                violation.reader, violation.read_begin = read.operation, read.begin
-                violation.found_bytes = self.mixed_bytes.get(read.content, b"")
+            if not heap[version + h.FLAGS] & h.OBSERVED:
+                violation.found_bytes = b""
+                if read := self.mixed_reads.get((subject.address, stamp)):
+                    violation.reader, violation.read_begin = read.operation, read.begin
+                    violation.found_bytes = self.mixed_bytes.get(read.content, b"")
         else:
             violation.expected = [stamp]
         return violation
@@ -339,9 +342,11 @@ class Classifier:
         begin = heap.item(read + h.BEGIN) if read else -1
         for stamp in find_contained_stamps(self._layout, address, data, versions):
             mark_partly_observed(heap, subject.block, versions[stamp])
-            self._state.outcomes.add_mixed_read(
-                address, stamp, MixedRead(subject.operation, begin, subject.content)
+            self.mixed_reads[address, stamp] = MixedRead(
+                address, stamp, subject.operation, begin, subject.content
             )
+            if len(self.mixed_reads) > _MAX_MIXED_READS:
+                del self.mixed_reads[next(iter(self.mixed_reads))]
 
     def _remember_mix(self, content: int, data: bytes | None) -> None:
         if data is not None:
