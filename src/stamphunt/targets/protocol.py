@@ -72,6 +72,17 @@ class TimedCompletion(ABC):
     def __call__(self, indexes: Int64Array) -> None: ...
 
 
+class PartialReadListener(ABC):
+    """An `on_complete` callback that also takes the first blocks of a read that is outstanding."""
+
+    @abstractmethod
+    def handle_partial_read(self, request_index: int, block_indexes: list[int]) -> None:
+        """These blocks of the request have their final bytes in the buffer. Runs on the event loop.
+
+        They exclude the request's last block, and blocks with `further_contents`.
+        """
+
+
 def allocate_buffer(size: int) -> ByteArray:
     """Return zeroed, page-aligned memory, as direct I/O requires."""
     return np.frombuffer(mmap.mmap(-1, size, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS), np.uint8)

@@ -3,6 +3,7 @@
 All threads are daemon threads, so a call that hangs delays neither other calls nor the exit.
 """
 
+import asyncio
 import contextlib
 import logging
 import threading
@@ -19,7 +20,13 @@ from stamphunt.model.file_observation import FileObservation, FileObservationKin
 from stamphunt.model.layout import Layout, split_address
 from stamphunt.runtime.call_pool import CallPool, run_in_thread
 from stamphunt.targets.file_checks import check_file_size, is_missing_file_error
-from stamphunt.targets.protocol import BlockStatus, IoBatch, TimedCompletion, allocate_buffer
+from stamphunt.targets.protocol import (
+    BlockStatus,
+    IoBatch,
+    PartialReadListener,
+    TimedCompletion,
+    allocate_buffer,
+)
 
 __all__ = ["BlockingClient", "ThreadedSession", "WriteRefusedError", "run_in_thread"]
 
@@ -73,6 +80,7 @@ class ThreadedSession:
         self._client = client
         self._layout = layout
         self._pool = CallPool()
+        self._loop = asyncio.get_running_loop()
         self._next_log_time = 0.0
         self._unchecked_read_count = 0
         self._next_size_check_time = 0.0
@@ -157,13 +165,23 @@ class ThreadedSession:
         statuses = batch.statuses[first:end]
         transfer = self._client.write if batch.is_write[index] else self._client.read_into
         position = max_position = byte_count = 0  # bytes
-        repeated_position = -1
+        repeated_position, reported_count = -1, 0
         issued_at = completed_at = 0
         joints: dict[int, list[int]] = {}  # by block of a read: where one call continued another
         first_pieces: dict[int, bytes] = {}  # by block of a read: what its repetition overwrites
         try:
             while position < len(data):
                 remainder = data[position:]
+                if position >= block_size and not batch.is_write[index]:
+                    final_blocks = [
+                        block
+                        for block in range(reported_count, position // block_size)
+                        if block not in joints
+                        if data[block * block_size :][: len(first_pieces.get(block, b""))]
+                        == first_pieces.get(block, b"")
+                    ]
+                    self._report_partial_read(request, final_blocks)
+                    reported_count = position // block_size
                 # A race in the microseconds between a timestamp and the call cannot be proven.
                 issued_at = issued_at or time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
                 try:
@@ -206,6 +224,13 @@ class ThreadedSession:
         if byte_count == 0 and not batch.is_write[index]:
             return FileObservation(FileObservationKind.END_OF_FILE, offset + position)
         return None
+
+    def _report_partial_read(self, request: _QueuedCall, block_indexes: list[int]) -> None:
+        if block_indexes and isinstance(listener := request.on_complete, PartialReadListener):
+            with contextlib.suppress(RuntimeError):  # the event loop is closed
+                self._loop.call_soon_threadsafe(
+                    listener.handle_partial_read, request.request_index, block_indexes
+                )
 
     def _restore_first_piece(
         self, request: _QueuedCall, block_index: int, data: memoryview, piece: bytes

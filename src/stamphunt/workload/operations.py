@@ -14,7 +14,14 @@ from stamphunt.model.content import encode_file_observation
 from stamphunt.model.records import RecordKind
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import MIB
-from stamphunt.targets.protocol import BlockStatus, IoBatch, Session, TimedCompletion
+from stamphunt.stamp.blocks import identify_bytes
+from stamphunt.targets.protocol import (
+    BlockStatus,
+    IoBatch,
+    PartialReadListener,
+    Session,
+    TimedCompletion,
+)
 from stamphunt.workload.buffers import BufferPool
 from stamphunt.workload.fences import WriteFencer
 from stamphunt.workload.requests import OBSERVATION_OFFSET, SECOND
@@ -34,11 +41,13 @@ from stamphunt.workload.spool.writer import InvalidBlock, SpoolWriter
 
 _BATCH_BYTES = MIB
 _TOTAL_BUFFER_BYTES = 1024 * MIB  # of all clients together
-_EVENTS_PER_BLOCK = 3  # at most: a timeout, a late reply and a file observation
+_EVENTS_PER_BLOCK = 3  # at most: a timeout, a late reply and a file observation or second read
 _MAX_REMEMBERED_PAYLOADS = 4096
 # Under `regular`, the first reads of some bytes may be excused by a running write. The judge needs
 # the bytes again for the read that has no excuse.
 _REGULAR_PAYLOAD_REPEATS = 4
+# The first blocks of a read are recorded on their own if its remainder takes longer than this.
+_PARTIAL_READ_DELAY_SECONDS = 0.05
 
 
 class CallListener(Protocol):
@@ -52,7 +61,7 @@ class CallListener(Protocol):
     def handle_error(self, error: Exception) -> None: ...
 
 
-class _Batch(TimedCompletion):
+class _Batch(TimedCompletion, PartialReadListener):
     """Calls that are submitted together."""
 
     def __init__(
@@ -61,9 +70,12 @@ class _Batch(TimedCompletion):
         buffer: ByteArray,
         block_size: int,
         on_complete: Callable[["_Batch", Int64Array, int], None],
+        on_partial_read: Callable[["_Batch", int, list[int]], None],
     ) -> None:
         block_count = table.item(OFFSET, -1)
         self._on_complete = on_complete
+        self._on_partial_read = on_partial_read
+        self.partly_recorded_columns: set[int] = set()
         self.table = table
         self.buffer = buffer
         self.words = buffer.view(np.uint64)
@@ -86,6 +98,11 @@ class _Batch(TimedCompletion):
     def __call__(self, indexes: Int64Array) -> None:
         self._on_complete(self, indexes, read_raw_time())
 
+    def handle_partial_read(self, request_index: int, block_indexes: list[int]) -> None:
+        asyncio.get_running_loop().call_later(
+            _PARTIAL_READ_DELAY_SECONDS, self._on_partial_read, self, request_index, block_indexes
+        )
+
 
 class OperationTracker:
     """Invariant: a call reaches the session only after its slot was marked as started."""
@@ -99,6 +116,7 @@ class OperationTracker:
         listener: CallListener,
     ) -> None:
         workload = spec.scenario.workload
+        self._layout = spec.layout
         self._block_size = spec.layout.block_size
         self._timeout = workload.operation_timeout
         is_regular = spec.contract.consistency == "regular"
@@ -139,7 +157,9 @@ class OperationTracker:
             return 0, next_due_at
         block_count = table.item(OFFSET, -1)
         buffer = self._pool.acquire(block_count * self._block_size)
-        batch = _Batch(table, buffer, self._block_size, self._handle_completion)
+        batch = _Batch(
+            table, buffer, self._block_size, self._handle_completion, self._handle_partial_read
+        )
         fill_writes(spool.header, table, batch.words)
         # The event loop's timers are too coarse for a race with a peer. Sleeping would delay the
         # timestamps of running calls. Under libfaketime, `time.sleep` can fail with EINVAL.
@@ -173,6 +193,37 @@ class OperationTracker:
                 self._complete_calls(batch, np.ascontiguousarray(indexes, np.int64), now)
         except Exception as error:  # the session must not swallow it: events may be missing
             self._listener.handle_error(error)
+
+    def _handle_partial_read(self, batch: _Batch, column: int, block_indexes: list[int]) -> None:
+        try:
+            if not (self._is_closed or batch.table[IS_COMPLETE, column]):
+                self._record_partial_read(batch, column, block_indexes)
+        except Exception as error:
+            self._listener.handle_error(error)
+
+    def _record_partial_read(self, batch: _Batch, column: int, block_indexes: list[int]) -> None:
+        """Record the blocks as a second read during the call, which may never complete."""
+        io, size, spool = batch.io, self._block_size, self._spool
+        sequence = io.sequences.item(column) + OBSERVATION_OFFSET
+        issued_at = batch.issued_at.item(column)
+        contents, invalid_blocks = {}, []
+        for index in block_indexes:
+            address = io.addresses.item(column) + index
+            data = io.buffer[(io.offsets.item(column) + index) * size :][:size]
+            contents[address] = identify_bytes(self._layout, address, data.tobytes())
+            if contents[address] < 0:
+                invalid_blocks.append(InvalidBlock(sequence, address, data))
+        batch.partly_recorded_columns.add(column)
+        if invalid_blocks:
+            spool.copy_payloads(invalid_blocks)
+        with spool.hold_events():
+            for address, content in contents.items():
+                blocks = range(address, address + 1)
+                spool.record_event(RecordKind.READ_RESULT, sequence, issued_at, blocks, content)
+            for block in invalid_blocks:
+                spool.save_payload(sequence, block.address, block.data.tobytes())
+        if invalid_blocks:
+            self._listener.handle_invalid_content()
 
     def _complete_calls(self, batch: _Batch, columns: Int64Array, now: int) -> None:
         spool, table, statuses = self._spool, batch.table, batch.io.statuses
@@ -247,7 +298,10 @@ class OperationTracker:
         observed = [column for column in columns.tolist() if column in io.file_observations]
         for column in observed:
             statuses = io.statuses[io.offsets[column] : io.offsets[column + 1]]
-            address = io.addresses.item(column) + int(np.argmax(statuses != BlockStatus.OK))
+            is_available = statuses != BlockStatus.OK
+            # Earlier blocks may already have a result with this sequence.
+            is_available[-1] |= column in batch.partly_recorded_columns
+            address = io.addresses.item(column) + int(np.argmax(is_available))
             self._spool.record_event(
                 RecordKind.READ_RESULT,
                 io.sequences.item(column) + OBSERVATION_OFFSET,
