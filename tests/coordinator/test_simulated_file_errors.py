@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 
 from tests.support.simulation.whole_run import error_variants
-from tests.support.simulation.whole_run.cases import DATA_SERVERS, Case, TimedFault
+from tests.support.simulation.whole_run.cases import DATA_SERVERS, Case, StoreBehavior, TimedFault
 from tests.support.simulation.whole_run.pool import run_cases
 from tests.support.verdicts import create_fault
 
@@ -72,6 +72,16 @@ def test_copies_that_are_one_inode_are_a_missing_replica():
     assert result.report.outcome == "pass", result.report
     [result] = run_cases([Case(0)], partial(error_variants.give_identities_to_copies, "1"))
     assert result.report.outcome == "fail" and "missing_replica" in result.report.reasons[0]
+
+
+@pytest.mark.parametrize("shared_index", [None, 0, 1])
+def test_extents_that_are_one_inode_are_a_missing_replica(shared_index):
+    variant = partial(error_variants.give_identities_to_extents, shared_index)
+    [result] = run_cases([Case(0, StoreBehavior(placement="chunks"))], variant)
+    if shared_index is None:
+        assert result.report.outcome == "pass", result.report
+    else:
+        assert result.report.outcome == "fail" and "missing_replica" in result.report.reasons[0]
 
 
 def test_reads_of_a_host_that_returns_after_the_drain_are_judged():

@@ -83,16 +83,18 @@ def _read_copy(
         if key and query.kind is QueryKind.STAT:
             stored = read_stored_attributes(reader, key, is_first=not item.extent_offset)
             size = NO_STORED_SIZE if stored.size is None else stored.size
-            return FileAnswer(size=size, attributes=stored.description, rejection=stored.rejection)
+            return FileAnswer(
+                size=size,
+                identity=_read_extent_identity(reader, path, key),
+                attributes=stored.description,
+                rejection=stored.rejection,
+            )
         if request.is_cached and query.kind is QueryKind.READ:
             data = read_cached_copy(reader, path, key, offset, query.length)
         else:
             with contextlib.closing(open_copy(reader, path, key)) as file:
                 if query.kind is QueryKind.STAT:
-                    identity = (
-                        file.get_identity() if isinstance(file, IdentifiedReplicaFile) else None
-                    )
-                    return FileAnswer(size=file.get_size(), identity=identity)
+                    return FileAnswer(size=file.get_size(), identity=_get_identity(file))
                 if query.kind is QueryKind.SEARCH:
                     found = _find_nonzero_page(file, offset, offset + query.length)
                     return FileAnswer(size=0 if found is None else item.extent_offset + found)
@@ -107,6 +109,21 @@ def _read_copy(
         return FileAnswer(error=errno.errorcode[error.errno])
     content = ScriptContent(layout.run_id, request.script_id)
     return content.encode_read(query.offset, data.ljust(query.length, b"\0") if key else data)
+
+
+def _get_identity(file: ReplicaFile) -> tuple[int, int] | None:
+    return file.get_identity() if isinstance(file, IdentifiedReplicaFile) else None
+
+
+def _read_extent_identity(reader: ReplicaReader, path: str, key: str) -> tuple[int, int] | None:
+    """Return None for a copy that is absent or unreadable. The reads of the extent judge that."""
+    try:
+        with contextlib.closing(open_copy(reader, path, key)) as file:
+            return _get_identity(file)
+    except OSError as error:
+        if isinstance(error, FileNotFoundError | NotADirectoryError) or error.errno in MEDIA_ERRORS:
+            return None
+        raise
 
 
 def _find_nonzero_page(file: ReplicaFile, offset: int, end: int) -> int | None:

@@ -44,6 +44,7 @@ from stamphunt.judge.files.protocol import (
     CopyQuery,
     FileQueryError,
 )
+from stamphunt.judge.files.rule import StepBounds
 from stamphunt.metadata.store import MetadataUnavailableError
 from stamphunt.model.layout import Layout
 from stamphunt.model.process_names import ProcessKind
@@ -238,6 +239,10 @@ class ScriptInspector:
         for extent, query in size_queries.items():
             reads[extent].append(query)
         answers = await self._query_copies(entry, inspection, reads, is_cached)
+        shared_copies = {
+            extent: self._find_shared_copies(bounds, extent, copies)
+            for extent, copies in answers.items()
+        }
         for extent, query in size_queries.items():
             sizes = {server: copy.pop(query) for server, copy in answers[extent].items()}
             for server, item in judge_stored_sizes(content, bounds, query, sizes).items():
@@ -259,9 +264,7 @@ class ScriptInspector:
                     # One finding per copy is enough. That of a tail may still be dismissed.
                     if all(other.is_tail for other in inspection.copies[extent, server]):
                         inspection.copies[extent, server].append(item)
-            machines = {server: self._get_machine(server) for server in answers[extent]}
-            shared = find_shared_copies(bounds, extent.name, answers[extent], machines)
-            for server, item in shared.items():
+            for server, item in shared_copies.get(extent, {}).items():
                 inspection.copies[extent, server].append(item)
             if lacks_copies(location, contract.replica_count):
                 name, copies = extent.name, answers[extent].values()
@@ -270,6 +273,19 @@ class ScriptInspector:
             elif not location.servers and needs_copies(script, bounds, extent.name, location):
                 inspection.unplaced_name = extent.name
         return inspection
+
+    def _find_shared_copies(
+        self, bounds: StepBounds, extent: FileExtent, copies: dict[int, FileAnswers]
+    ) -> dict[int, IllegalAnswer]:
+        stats = {
+            server: answer
+            for server, copy in copies.items()
+            for query, answer in copy.items()
+            if query.kind is QueryKind.STAT
+        }
+        machines = {server: self._get_machine(server) for server in stats}
+        query = FileQuery(QueryKind.STAT, extent.name, extent.offset)
+        return find_shared_copies(bounds, query, stats, machines)
 
     def _get_machine(self, server: int) -> int:
         machines = self._spec.machine_indexes.get("server")

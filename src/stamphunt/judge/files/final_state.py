@@ -268,7 +268,7 @@ def judge_stored_sizes(
 ) -> dict[int, IllegalAnswer]:
     """Return the servers whose extent is rejected, has an illegal size, or differs from most."""
     answers = {
-        server: item
+        server: structs.replace(item, identity=None)
         for server, item in answers.items()
         if (item.size != NO_STORED_SIZE or item.attributes or item.rejection) and not item.error
     }
@@ -292,19 +292,21 @@ def judge_stored_sizes(
 
 
 def find_shared_copies(
-    bounds: StepBounds, name: str, copies: dict[int, FileAnswers], machines: Mapping[int, int]
+    bounds: StepBounds,
+    query: FileQuery,
+    answers: dict[int, FileAnswer],
+    machines: Mapping[int, int],
 ) -> dict[int, IllegalAnswer]:
     """Return the servers whose copy is the same file as that of another server of their machine."""
-    query = FileQuery(QueryKind.STAT, name)
     keys = {
-        server: (machines[server], copy[query].identity)
-        for server, copy in copies.items()
-        if query in copy and copy[query].identity
+        server: (machines[server], answer.identity)
+        for server, answer in answers.items()
+        if answer.identity
     }
-    violation, counts = FileViolation(ViolationKind.SHARED_COPY, name), Counter(keys.values())
+    violation, counts = FileViolation(ViolationKind.SHARED_COPY, query.name), Counter(keys.values())
     return {
         server: IllegalAnswer(
-            violation=violation, bounds=bounds, query=query, answer=copies[server][query]
+            violation=violation, bounds=bounds, query=query, answer=answers[server]
         )
         for server, key in keys.items()
         if counts[key] > 1

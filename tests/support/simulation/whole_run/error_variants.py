@@ -4,9 +4,10 @@ import asyncio
 import errno
 import itertools
 
-from tests.support.simulation.whole_run.adapter import SimulatedReplicaReader
+from tests.support.simulation.whole_run.adapter import SimulatedChunkReader, SimulatedReplicaReader
 from tests.support.simulation.whole_run.run import SimulatedRun
 from tests.support.simulation.whole_run.sessions import SimulatedFileHandle, SimulatedFileSession
+from tests.support.simulation.whole_run.store import BLOCK_FILE_INODE
 from tests.support.simulation.whole_run.trees import create_error
 
 
@@ -62,6 +63,19 @@ def give_identities_to_copies(shared_name):
         return file
 
     SimulatedReplicaReader.open_file = open_with_identity
+
+
+def give_identities_to_extents(shared_index):
+    """All servers have the same inode for extent `shared_index` of each scripted file."""
+    open_extent = SimulatedChunkReader.open_extent
+
+    def open_with_identity(reader, key):
+        file, (_, index, inode) = open_extent(reader, key), reader._parse_key(key)
+        is_shared = index == shared_index and inode != BLOCK_FILE_INODE
+        file.get_identity = lambda: (1, 0 if is_shared else 1 + reader._server)
+        return file
+
+    SimulatedChunkReader.open_extent = open_with_identity
 
 
 def corrupt_reads_of_a_host_that_returns_after_the_drain(host):
