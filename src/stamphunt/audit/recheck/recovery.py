@@ -156,13 +156,13 @@ class RecoveryTracker:
             self.histogram.add_time(self._unhealed[server][1])
             self.histogram.unhealed_count += 1
 
-    def record_late_heal(self, server: int) -> None:
-        """All copies on `server` that were reported are right now."""
+    def record_late_heal(self, server: int, healed_seconds: float) -> None:
+        """All copies on `server` that were reported have been read right by `healed_seconds`."""
         if self._is_unhealed(server):
             fault_end, counted_seconds = self._unhealed.pop(server)
             self.histogram.add_time(counted_seconds, -1)
             self.histogram.unhealed_count -= 1
-            self.histogram.add_time(self._faults.get_time() - fault_end)
+            self.histogram.add_time(max(healed_seconds - fault_end, counted_seconds))
             if recovery := self._recoveries.get(server):
                 recovery.heal_seconds, recovery.timed_fault_end = None, fault_end
 

@@ -17,10 +17,12 @@ from stamphunt.audit.protocol import ScanOptions
 from stamphunt.audit.recheck.protocol import compute_pass_interval
 from stamphunt.audit.recheck.recovery import RecoveryTracker
 from stamphunt.audit.scheduler.environment import AuditEnvironment, visit_readable_extents
-from stamphunt.audit.scope import ADDRESS_LIMIT, Ranges, merge_addresses
+from stamphunt.audit.scope import ADDRESS_LIMIT, Ranges, Scope, merge_addresses
+from stamphunt.audit.timeouts import get_late_heal_lifetime
 from stamphunt.audit.worker.protocol import BatchLimits, ComparisonRequest
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.placement import ExtentState
+from stamphunt.runtime.tasks import gather_results
 from stamphunt.targets.extents import EXTENTS_PER_QUERY
 from stamphunt.transport.method import RpcError
 
@@ -34,6 +36,12 @@ _FIRST_BATCH_BYTES = 4 << 20
 _MAX_QUEUED_DIFFERENCES = 256
 _BACKOFF_SHARE_OF_AGE = 0.2
 _MAX_BACKOFF_SECONDS = 4.0
+# These limit the comparison of one server after its heal deadline, which delays its verification.
+_SAMPLE_COUNT = 8
+_SAMPLE_BYTES = 1 << 20
+_OVERDUE_BATCH_BYTES = 32 << 20
+_MAX_OVERDUE_BYTES = 256 << 20
+_MAX_OVERDUE_SECONDS = 10.0
 
 
 class _ScrubResult(NamedTuple):
@@ -97,17 +105,23 @@ class Scrubber:
     async def _compare_server(self, server: int) -> None:
         """Compare the extents that it holds, and those that have just left it."""
         locator, begin_seconds = self._locator, self._faults.get_time()
+        remainders: list[Scope] = []
         try:
             async for extents, _ in locator.cache.iterate_server_extents([server]):
-                await self._compare_extents(server, extents)
+                remainders += await self._compare_extents(server, extents)
             if moved := locator.history.list_moved_extents(server):
-                await self._compare_extents(server, np.array(moved))
+                remainders += await self._compare_extents(server, np.array(moved))
+            # A restarted coordinator also compares the servers of all faults that ended long ago.
+            deadline = self._faults.health.get_heal_deadline([server])
+            if begin_seconds < deadline + get_late_heal_lifetime(self._spec):
+                await self._compare_remainders(server, remainders)
         except RpcError as error:
             logger.info("cannot compare the data of server=%d: %s", server, error)
         else:
             self._recoveries.record_comparison(server, begin_seconds)
 
-    async def _compare_extents(self, server: int, extents: Int64Array) -> None:
+    async def _compare_extents(self, server: int, extents: Int64Array) -> list[Scope]:
+        """Return the part that is not compared at the heal deadline, unless the heal is late."""
         extent_group = (await self._locator.get_geometry()).create_extent_group(extents)
         cursor, batch_bytes, is_healing = 0, _FIRST_BATCH_BYTES, False
         while cursor < ADDRESS_LIMIT:
@@ -125,13 +139,69 @@ class Scrubber:
                 is_healing = not is_healed
                 if batch.is_complete and (is_healed or is_overdue):
                     self._queue_blocks(batch.differences)
-                    if is_overdue:  # the contract vouches for the rest, which may be terabytes
-                        return
+                    if is_overdue:
+                        remainder = Scope(self._files, extent_group).clip(batch.end)
+                        return [remainder] if is_healed and len(remainder.ranges) else []
                     cursor, batch_bytes = batch.end, min(4 * batch_bytes, _MAX_BATCH_BYTES)
                     continue
             batch_bytes = _FIRST_BATCH_BYTES
             backoff = min(_BACKOFF_SHARE_OF_AGE * age, _MAX_BACKOFF_SECONDS)
             await asyncio.sleep(max(self._pass_interval, backoff))
+        return []
+
+    async def _compare_remainders(self, server: int, remainders: list[Scope]) -> None:
+        """Compare a bounded part of `remainders`, which may be terabytes.
+
+        The batches before the deadline have trailed the heal, so a late one is further ahead.
+        Samples find it, and a sequential comparison finds single blocks. A new fault ends both.
+        """
+        get_fault_end, get_time = self._faults.health.get_last_fault_end, self._faults.get_time
+        fault_end, begin_seconds = get_fault_end([server]), get_time()
+        difference_count, remaining_bytes = 0, _MAX_OVERDUE_BYTES
+
+        def can_continue() -> bool:
+            return (
+                remaining_bytes > 0
+                and difference_count <= _MAX_QUEUED_DIFFERENCES
+                and get_time() - begin_seconds < _MAX_OVERDUE_SECONDS
+                and get_fault_end([server]) == fault_end
+            )
+
+        async def compare_batch(scope: Scope, cursor: int, byte_count: int) -> int:
+            nonlocal difference_count, remaining_bytes
+            located = await self._locator.get_locations(scope.extent_group)
+            readable = located.remove_servers(lambda peer: self._is_faulty((peer,)))
+            batch = await self._compare_batch(readable, cursor, byte_count, 1)
+            self._queue_blocks(batch.differences)
+            difference_count += len(batch.differences)
+            remaining_bytes -= byte_count
+            return batch.end if batch.is_complete else cursor
+
+        for scope in reversed(remainders):
+            if can_continue():  # concurrently, because each batch waits for the judges
+                addresses = self._list_sample_addresses(scope)
+                await gather_results(compare_batch(scope, a, _SAMPLE_BYTES) for a in addresses)
+        for scope in remainders:
+            cursor = int(scope.ranges.starts[0])
+            while cursor < ADDRESS_LIMIT and can_continue():
+                byte_count = min(_OVERDUE_BATCH_BYTES, remaining_bytes)
+                cursor = await compare_batch(scope, cursor, byte_count)
+        if remainders:
+            logger.info(
+                "compared server=%d for %.1f s after its heal deadline: difference_count=%d",
+                server,
+                get_time() - begin_seconds,
+                difference_count,
+            )
+
+    def _list_sample_addresses(self, scope: Scope) -> list[int]:
+        """Return evenly spaced addresses, descending from the end of the prefilled data, if any."""
+        prefilled = scope.select_prefilled(self._spec.layout)
+        scope = prefilled if prefilled.count_blocks() else scope
+        sample_blocks = math.ceil(_SAMPLE_BYTES / self._spec.layout.block_size)
+        last_index = scope.count_blocks() - sample_blocks
+        step = max(last_index // (_SAMPLE_COUNT - 1), sample_blocks)
+        return [scope.find_end(index) for index in range(last_index, -1, -step)]
 
     async def _compare_batch(
         self, extent_map: ExtentMap, cursor: int, server_bytes: float, set_count: float

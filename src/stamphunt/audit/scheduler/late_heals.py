@@ -56,6 +56,7 @@ class LateHealWatch:
         self._faults = environment.faults
         self._spec = environment.context.spec
         self._mismatches: list[_Mismatch] = []
+        self._healed_seconds: dict[int, float] = {}  # by server: the last read that found a heal
 
     def watch_mismatch(
         self, servers: Servers, found: Observation, is_wrong: BoolArray, generation_seconds: float
@@ -129,6 +130,8 @@ class LateHealWatch:
             )
             is_healed &= ~is_overwritten
             now = self._faults.get_time()
+            if is_healed.any():  # the report of thousands of findings takes seconds
+                self._healed_seconds |= dict.fromkeys(mismatch.list_wrong_servers(), now)
             if is_healed.any() and not self._has_new_fault(mismatch):
                 await self._environment.reporter.report_replicas(
                     mismatch.servers,
@@ -144,7 +147,7 @@ class LateHealWatch:
             if is_healed.any():
                 wrong_servers = (item.list_wrong_servers() for item in self._mismatches)
                 for server in servers.difference(*wrong_servers):
-                    self._recoveries.record_late_heal(server)
+                    self._recoveries.record_late_heal(server, self._healed_seconds[server])
 
     async def _read_again(self, first: Observation) -> tuple[BoolArray, BoolArray]:
         """Mark the blocks that are now right on all copies, and those that were written again."""
