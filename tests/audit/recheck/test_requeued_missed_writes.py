@@ -1,7 +1,5 @@
 """The coordinator and the judges restart together, so nothing is left of the recheck queues."""
 
-import pytest
-
 from stamphunt.audit.recheck import driver, scrub
 from stamphunt.audit.recheck.intake import WriteIntake
 from tests.audit.recheck.test_recheck_queue import (
@@ -16,7 +14,6 @@ from tests.support.nodes import wait_until
 ADDRESS = 2000  # after the first batch of the server's comparison
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a heal window is requeued")
 async def test_write_from_the_begin_of_a_long_fault_is_requeued(tmp_path, monkeypatch):
     def skip_records(intake, logged, judged, position):
         """As for a judge whose checkpoint follows the write."""

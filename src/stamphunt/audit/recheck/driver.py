@@ -37,6 +37,7 @@ from stamphunt.audit.scheduler.comparator import Comparator
 from stamphunt.audit.scheduler.environment import AuditEnvironment, Generation
 from stamphunt.audit.scheduler.late_heals import LateHealWatch
 from stamphunt.audit.scope import NO_ADDRESSES, merge_addresses
+from stamphunt.audit.timeouts import get_late_heal_lifetime
 from stamphunt.journal.errors import HistoryLostError
 from stamphunt.judge.protocol import LIST_CHANGED_BLOCKS
 from stamphunt.metadata.stored_value import StoredValue
@@ -294,8 +295,9 @@ class RecheckDriver:
     async def _requeue_blocks(self, shard: int, previous: PassReply | None) -> None:
         """Give a new queue the blocks with an open deadline. `previous` is from the lost queue.
 
-        Those are its held blocks and the writes of the last heal window. If these are too many,
-        the writes that it had not read yet must do.
+        Those are its held blocks, the writes that an unverified server may have missed, and those
+        of the last heal window. If these are too many, it tries later and later start positions,
+        down to the writes that it had not read yet.
         """
         generations = [self._generations[0]]
         if previous:
@@ -303,12 +305,27 @@ class RecheckDriver:
             seconds = previous.backlog.checked_seconds
             generations += [item for item in self._generations if item.seconds <= seconds][-1:]
         limit = _MAX_REQUEUED_BLOCKS // self._spec.layout.shard_count
-        for generation in generations:
-            request = shard, generation.positions[shard], limit
+        positions = [item.positions[shard] for item in generations]
+        for position in self._estimate_fault_positions(shard) + positions:
+            request = shard, position, limit
             addresses = await self._environment.judges.call(shard, LIST_CHANGED_BLOCKS, request)
             if len(addresses) < limit:
                 break
         self._suspects.add_blocks(addresses)
+
+    def _estimate_fault_positions(self, shard: int) -> list[int]:
+        """Return those of a heal window before the earliest unverified fault, and of its begin.
+
+        Only positions before the oldest generation are returned.
+        """
+        min_deadline = self._faults.get_time() - get_late_heal_lifetime(self._spec)
+        oldest = self._generations[0]
+        age = oldest.seconds - self._recoveries.find_earliest_fault_begin(min_deadline)
+        return [
+            max(oldest.positions[shard] - round(seconds * 1e9), 0)
+            for seconds in (age + self._spec.contract.heal_window, age)
+            if seconds > 0
+        ]
 
     def _apply_reply(self, shard: int, reply: PassReply, is_new_queue: bool) -> None:
         previous, self._replies[shard] = self._replies.get(shard), reply

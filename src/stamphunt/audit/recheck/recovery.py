@@ -128,6 +128,15 @@ class RecoveryTracker:
     def list_recovering_servers(self) -> list[int]:
         return list(self._recoveries)
 
+    def find_earliest_fault_begin(self, min_deadline: float) -> float:
+        """Among the unverified servers with a heal deadline after `min_deadline`, or infinity."""
+        begins = (
+            recovery.begin_seconds
+            for server, recovery in self._recoveries.items()
+            if self._faults.health.get_heal_deadline([server]) > min_deadline
+        )
+        return min(filter(math.isfinite, begins), default=math.inf)
+
     def needs_comparison(self, server: int) -> bool:
         """Return whether the queues do not know all the blocks that `server` may lack."""
         if (recovery := self._recoveries.get(server)) is None:
