@@ -48,6 +48,15 @@ async def test_end_of_the_data_is_compared_beyond_the_byte_limit(tmp_path, monke
     assert [item[1:] for item in cluster.list_findings()] == [(address, [1])]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the remainder is only sampled")
+async def test_single_late_block_is_found_beyond_the_byte_limit(tmp_path, monkeypatch):
+    monkeypatch.setattr(scrub, "_MAX_OVERDUE_BYTES", 1 << 20)
+    address = make_address(1, FILE_BLOCKS - 500)  # between the last two samples
+    async with start_cluster(tmp_path, **OPTIONS) as cluster:
+        await wipe_blocks(cluster, [address])
+    assert [item[1:] for item in cluster.list_findings()] == [(address, [1])]
+
+
 async def test_correct_server_is_verified_after_a_bounded_comparison(tmp_path, monkeypatch):
     monkeypatch.setattr(scrub, "_MAX_OVERDUE_BYTES", 8 << 20)
     async with start_cluster(tmp_path, **OPTIONS | {"file_blocks": 2 * FILE_BLOCKS}) as cluster:
