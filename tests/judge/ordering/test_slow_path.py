@@ -182,3 +182,40 @@ async def test_late_read_without_its_bytes_is_counted(tmp_path, other_begin, exp
         other.add_read(0, 0, 12.2, 12.21, data=data)
     judge = await judge_log(log, 13, tmp_path, "regular")
     assert (judge.violations, judge.ordered.counts.reads_assumed_mixed) == ([], expected_count)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no replay has the read's result")
+@pytest.mark.parametrize("has_checkpoints", [False, True])
+@pytest.mark.parametrize("read_end", [11.9, 14.0])
+@pytest.mark.parametrize("consistency", ["regular", "linearizable"])
+async def test_stale_read_that_is_open_at_a_late_acknowledgement_is_reported(
+    tmp_path, consistency, read_end, has_checkpoints
+):
+    """The results follow the generation in the log. Only the read of block 0 is illegal."""
+    log, old_stamps = create_log_with_old_writes([0, 1, 2])
+    dropped, other = log.hosts
+    dropped.add_write(0, 0.1, 0.11)
+    dropped.add_write(1, 0.1, 0.25)
+    contents = [*old_stamps[:2], dropped.add_write(2, 0.1, 0.11)]
+    reads = [
+        other.add_record(RecordKind.READ_BEGIN, address, other.create_operation(), 0.2)
+        for address in range(3)
+    ]
+    drop_first_host(log)
+    log.ship_records(11.5, 11.75)
+    log.add_control(RecordKind.GENERATION, 12)
+    if read_end > 12:
+        log.ship_records(12.5, 12.75)
+    for address, (read, content) in enumerate(zip(reads, contents, strict=True)):
+        other.add_record(RecordKind.READ_RESULT, address, read, 0.2, read_end, content=content)
+        other.add_write(address, read_end + 0.1, read_end + 0.2)
+    judge = LogJudge(log.finish_log(15), tmp_path, consistency)
+    if has_checkpoints:
+        await judge.apply_records(len(judge.log) - 100)
+        for _ in range(50):
+            judge.restore_checkpoint()
+            await judge.apply_records(2)
+    await judge.apply_records()
+    assert list_violations(judge) == [(FindingKind.LOST_WRITE, 0, old_stamps[0])]
+    assert judge.ordered.counts.reads_judged == 3
+    assert not judge.ordered.stage.has_late_outcomes
