@@ -93,6 +93,9 @@ class _JournalStream:
         self._has_appends.set()
         return self._queue[-1][1]
 
+    async def read(self, *_):
+        raise NotImplementedError("HistoryClient keeps this method, but no simulated host calls it")
+
     async def _commit_appends(self):
         simulation, generator = self._simulation, self._simulation.random
         while await self._has_appends.wait():
