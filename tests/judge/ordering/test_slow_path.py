@@ -184,7 +184,6 @@ async def test_late_read_without_its_bytes_is_counted(tmp_path, other_begin, exp
     assert (judge.violations, judge.ordered.counts.reads_assumed_mixed) == ([], expected_count)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no replay has the read's result")
 @pytest.mark.parametrize("has_checkpoints", [False, True])
 @pytest.mark.parametrize("read_end", [11.9, 14.0])
 @pytest.mark.parametrize("consistency", ["regular", "linearizable"])
@@ -219,3 +218,31 @@ async def test_stale_read_that_is_open_at_a_late_acknowledgement_is_reported(
     assert list_violations(judge) == [(FindingKind.LOST_WRITE, 0, old_stamps[0])]
     assert judge.ordered.counts.reads_judged == 3
     assert not judge.ordered.stage.has_late_outcomes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the read is not open at the return")
+async def test_read_between_a_late_acknowledgement_and_its_replay_is_judged(tmp_path):
+    log = ScriptedLog()
+    dropped, other = log.hosts
+    overwritten = dropped.add_write(0, 0.1, 0.11)
+    other.add_write(0, 0.2, 0.21)
+    drop_first_host(log)
+    log.ship_records(11.5)
+    read = other.add_record(RecordKind.READ_BEGIN, 0, other.create_operation(), 11.6)
+    log.ship_records(11.75)
+    log.add_control(RecordKind.GENERATION, 12)
+    log.ship_records(12.5, 12.75)
+    other.add_record(RecordKind.READ_RESULT, 0, read, 11.6, 12.8, content=overwritten)
+    judge = await judge_log(log, 13, tmp_path, "regular")
+    assert list_violations(judge) == [(FindingKind.LOST_WRITE, 0, overwritten)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two judges' kinds differ")
+async def test_read_that_both_judges_reject_is_one_violation(tmp_path):
+    log, [old_stamp] = create_log_with_old_writes([0])
+    dropped, other = log.hosts
+    other.add_read(0, dropped.add_write(0, 0.1, 0.11), 0.2, 0.21)
+    other.add_read(0, old_stamp, 0.3, 0.31)
+    drop_first_host(log)
+    judge = await judge_log(log, 12, tmp_path, "linearizable")
+    assert len(judge.violations) == 1

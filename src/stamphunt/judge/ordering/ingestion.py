@@ -92,6 +92,7 @@ def _apply_batch(
     host = header["host"]
     is_resent = header["encoded_at"] <= state.hosts[host]["encoded_at"]
     has_result, payload_start = False, start + header["length"]
+    first_late_index = state.totals[0]["late_count"]
     for record in log.records[start : start + min(header["length"], batch_format.LOOKBACK_RECORDS)]:
         if record["kind"] <= RecordKind.READ_LATE.value:
             hash_table.prefetch_key(state.operations, record["operation"])
@@ -104,6 +105,7 @@ def _apply_batch(
             operations.apply_write(state, entry, host)
         elif kind != RecordKind.READ_BEGIN.value or not is_resent:  # the read may have ended since
             has_result = operations.apply_read(state, entry, host)
+    operations.mark_open_reads(state, first_late_index)
     if has_result:
         sort_key = state.events[state.totals[0]["event_count"] - 1]["sort_key"]
         for index in range(payload_start, start + header["length"]):

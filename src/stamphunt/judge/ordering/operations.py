@@ -10,6 +10,8 @@ import numpy as np
 from stamphunt.judge.ordering import encoder_kernels, hash_table
 from stamphunt.judge.ordering.stage_state import (
     NEVER,
+    READING_STATES,
+    REPLAY_REQUEST_KIND,
     UNREPORTED_STATES,
     OperationState,
     StageArrays,
@@ -56,6 +58,35 @@ def _add_late(state: StageArrays, entry: np.void, start_position: int) -> None:
     encoder_kernels.copy_record(entry, late)
     late["end"], late["due_at"] = entry["end"], max(entry["end"], totals["watermark"])
     late["start_position"], late["log_position"] = start_position, entry["log_position"]
+
+
+@subroutine
+def _request_replay(state: StageArrays, result: np.void, start_position: int) -> None:
+    """The row has no operation or content, because the judge gets and counts `result` itself."""
+    _add_late(state, result, start_position)
+    late = state.late[state.totals[0]["late_count"] - 1]
+    late["kind"], late["end"] = REPLAY_REQUEST_KIND, result["begin"]
+    late["operation"] = late["content"] = late["flags"] = 0
+
+
+@subroutine
+def mark_open_reads(state: StageArrays, first_late_index: int) -> None:
+    """Mark the open reads that began after a late call, from `first_late_index` on, of their block.
+
+    The judge opened them without that call's outcome, and its replay may precede their results.
+    """
+    late_rows = state.late[first_late_index : state.totals[0]["late_count"]]
+    if not len(late_rows):
+        return
+    for read in state.operations:
+        if read["key"] and read["state"] == OperationState.READING.value:
+            for late in late_rows:
+                if (
+                    late["kind"] != REPLAY_REQUEST_KIND
+                    and late["end"] <= read["begin"]
+                    and -np.int64(read["count"]) < read["address"] - late["address"] < late["count"]
+                ):
+                    read["state"] = OperationState.READING_AFTER_LATE_CALL.value
 
 
 @subroutine
@@ -160,7 +191,9 @@ def apply_read(state: StageArrays, entry: np.void, host: int) -> bool:
             _abandon_read(state, read, end + ABANDONED_READ_NANOSECONDS)
         return False
 
+    needs_replay = False
     if read["key"]:
+        needs_replay = read["state"] == OperationState.READING_AFTER_LATE_CALL.value
         is_late, begin = end >= read["abandoned_at"], read["begin"]
         start_position = read["log_position"]
         read["remaining_count"] -= min(entry["count"], read["remaining_count"])
@@ -173,6 +206,8 @@ def apply_read(state: StageArrays, entry: np.void, host: int) -> bool:
     has_failed = kind == RecordKind.READ_FAILED.value
     if not is_late:
         _add_end(state, kind if has_failed else RecordKind.READ_RESULT.value, entry, begin)
+        if needs_replay and not has_failed:
+            _request_replay(state, entry, start_position)
     elif not has_failed:
         _add_late(state, entry, start_position)
         totals["late_read_count"] += entry["count"]
@@ -189,7 +224,7 @@ def end_unreported(
     With `is_dropped`, its client may only be paused, so the write stays open in the judge.
     """
     key, now = operation["key"], max(get_present_time(state), operation["begin"])
-    if operation["state"] == OperationState.READING.value:
+    if operation["state"] in READING_STATES:
         _abandon_read(state, operation, now + read_delay)
     elif operation["state"] != OperationState.UNREPORTED.value:
         if operation["state"] == OperationState.PLANNED.value:
@@ -210,7 +245,7 @@ def remove_abandoned_reads(state: StageArrays, abandoned_before: int) -> None:
         read = state.operations[index]
         while (  # a deletion moves another row here
             read["key"]
-            and read["state"] == OperationState.READING.value
+            and read["state"] in READING_STATES
             and max(read["begin"], read["abandoned_at"]) < abandoned_before
         ):
             _close_operation(state, index)

@@ -100,10 +100,10 @@ class _ReplayWindow(NamedTuple):
 
 
 def _select_after_late_call(reads: RecordArray, late: RecordArray) -> BoolArray:
-    """Mark the reads that began after the end of a late call on their block."""
+    """Mark the reads that began at or after the end of a late call on their block."""
     late = late.take(np.lexsort((late["end"], late["address"])))
     first_ends = late["end"][late["address"].searchsorted(reads["address"])]
-    is_after: BoolArray = reads["begin"] > first_ends
+    is_after: BoolArray = reads["begin"] >= first_ends
     return is_after
 
 

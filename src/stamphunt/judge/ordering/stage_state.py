@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from stamphunt.model.arrays import Int64Array, RecordArray
-from stamphunt.model.records import RECORD_DTYPE
+from stamphunt.model.records import RECORD_DTYPE, RecordKind
 from stamphunt.runtime.jit import subroutine
 
 NEVER = 1 << 61
@@ -52,9 +52,11 @@ class OperationState(IntEnum):
     UNREPORTED = 2  # a write that became unknown because its spool or writer has ended
     READING = 3
     DROPPED = 4  # a write of a dropped host; the judge keeps it open, because it may be running
+    READING_AFTER_LATE_CALL = 5  # a read whose result needs a replay; see `mark_open_reads`
 
 
 UNREPORTED_STATES = OperationState.UNREPORTED.value, OperationState.DROPPED.value
+READING_STATES = OperationState.READING.value, OperationState.READING_AFTER_LATE_CALL.value
 
 OPERATION_DTYPE = np.dtype(
     [
@@ -83,6 +85,8 @@ EVENT_DTYPE = np.dtype(
 # An outcome whose interval the judge did not get, because the watermark had passed it. A row of
 # OVERWRITTEN_KIND is instead a version, `operation`, that the judge could not retire yet.
 OVERWRITTEN_KIND = 0
+# A row of this kind only requests a replay of its blocks, with the reads that began from `end` on.
+REPLAY_REQUEST_KIND = RecordKind.READ_BEGIN.value
 LATE_DTYPE = np.dtype(
     [
         *RECORD_DTYPE.descr,
