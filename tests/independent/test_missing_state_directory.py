@@ -3,22 +3,19 @@
 import json
 import os
 import shutil
-import signal
-import subprocess
 
 import pytest
 
-from benchmarks.support.scenarios import format_scenario
 from stamphunt.model.output_files import FINISH_REQUEST_FILE
 from stamphunt.runtime.commit_marks import SHARED_MEMORY_DIRECTORY
 from stamphunt.runtime.run_directory import has_final_verdict
 from tests.end_to_end.test_release_cycle import (
     assert_refusal,
-    create_posix_settings,
     create_run,
     start_posix_run,
 )
-from tests.support.runs import COMMAND, run_command, wait_until
+from tests.independent.test_refused_originals import create_interrupted_campaign
+from tests.support.runs import run_command
 
 pytestmark = pytest.mark.slow
 
@@ -98,15 +95,7 @@ def test_current_copy_is_continued_in_a_new_container_with_moved(tmp_path, store
 
 
 def test_copied_campaign_is_resumed_in_a_new_container_with_moved(tmp_path, store):
-    (path := tmp_path / "run.toml").write_text(format_scenario(create_posix_settings(store, "1h")))
-    directory = tmp_path / "campaign"
-    command = [*COMMAND, "campaign", path, "--seeds=1", "--output-directory", directory]
-    with subprocess.Popen(command) as process:
-        try:
-            samples = directory / "seed-1/samples.jsonl"
-            wait_until(lambda: samples.exists() and samples.stat().st_size)
-        finally:
-            process.send_signal(signal.SIGINT)
+    directory = create_interrupted_campaign(tmp_path, store)
     moved = shutil.copytree(directory, tmp_path / "moved")
     shutil.rmtree(directory)
     remove_counters(tmp_path)

@@ -46,8 +46,7 @@ def test_moved_does_not_delete_the_commit_marks_through_a_copy(tmp_path):
     remove_commit_marks(directory, read_spec(directory))
 
 
-def test_moved_campaign_of_an_earlier_version_is_finished(tmp_path):
-    (store := tmp_path / "store").mkdir()
+def create_interrupted_campaign(tmp_path, store):
     (path := tmp_path / "run.toml").write_text(format_scenario(create_posix_settings(store, "1h")))
     directory = tmp_path / "campaign"
     command = [*COMMAND, "campaign", path, "--seeds=1", "--output-directory", directory]
@@ -57,6 +56,12 @@ def test_moved_campaign_of_an_earlier_version_is_finished(tmp_path):
             wait_until(lambda: samples.exists() and samples.stat().st_size)
         finally:
             process.send_signal(signal.SIGINT)
+    return directory
+
+
+def test_moved_campaign_of_an_earlier_version_is_finished(tmp_path):
+    (store := tmp_path / "store").mkdir()
+    directory = create_interrupted_campaign(tmp_path, store)
     (directory / "seed-1/owner.json").unlink()
     moved = shutil.copytree(directory, tmp_path / "moved")
     shutil.rmtree(directory)
