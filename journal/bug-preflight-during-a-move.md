@@ -9,7 +9,8 @@
 **Fix.** A set-up error persists, so each problem has its own deadline, from the time when it was first seen.
 
 That was not enough. An independent tester (a model) alternated the goal of MooseFS files between 3 and 4, and 3 of 5 starts were refused:
-two brief lacks of one copy, 10 s apart, counted as one. So a block that was correct on all its servers once is no longer a set-up error.
+two brief lacks of one copy, 10 s apart, counted as one. Clearing a block once all its copies were correct failed too, because some copy was nearly always in transit.
+Now a problem of one block on one server must last without a break.
 
 **Cost.** A refusal can take longer if another block's copy lags first.
 

@@ -10,4 +10,6 @@
 
 **Cost.** `run.json` has one more field, which is empty for earlier runs. An OSD that returns during the run gets no faults. A `count` of all servers hits only those in use.
 
+A second tester found that a fault whose `count` exceeded the other servers then ended `inconclusive`. Such a run now retires no server.
+
 **Tests.** `test_osd_that_is_down_and_out_needs_no_hooks`, on a real cluster, `test_random_victims_exclude_a_retired_server` and `test_unused_server_is_retired_unless_a_fault_names_it`.

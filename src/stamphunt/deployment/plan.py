@@ -133,6 +133,9 @@ def _list_retired_servers(spec: RunSpec) -> tuple[int, ...]:
         sides = resolve_sides(spec, fault, f"faults[{number}].sides")
         nodes = itertools.chain(*sides, ((fault.role, index) for index in fault.nodes))
         indexes -= {index for role, index in nodes if role == "server"}
+    counts = (fault.count for fault in scenario.faults if fault.role == "server")
+    if max(counts, default=0) > len(spec.server_names) - len(indexes):
+        return ()  # that fault needs them too
     return tuple(sorted(indexes))
 
 

@@ -69,7 +69,35 @@ class WrongContent(NamedTuple):
 
 class _ReplicaProblem(NamedTuple):
     address: int
+    server: int | None  # None for too few copies
     text: str
+
+
+class _ProblemTracker:
+    """A set-up error persists. A move may begin at any time, but its problem ends."""
+
+    def __init__(self) -> None:
+        self._begin_times: dict[tuple[int, int | None], float] = {}  # by address and server
+        self._ended_keys: set[tuple[int, int | None]] = set()
+
+    def select_oldest(self, problems: list[_ReplicaProblem]) -> _ReplicaProblem | None:
+        """Call with the problems of each round. Those that have ended before are left out."""
+        now = asyncio.get_running_loop().time()
+        current = {(item.address, item.server): item for item in problems}
+        self._ended_keys.update(
+            key
+            for key in self._begin_times.keys() - current.keys()
+            if (key[0], None) not in current  # a failed query lists no server
+        )
+        for key in current:
+            self._begin_times.setdefault(key, now)
+        keys = (key for key in current if key not in self._ended_keys)
+        oldest = min(keys, key=self._begin_times.__getitem__, default=None)
+        return current[oldest] if oldest else None
+
+    def get_age_seconds(self, problem: _ReplicaProblem) -> float:
+        begin_time = self._begin_times[problem.address, problem.server]
+        return asyncio.get_running_loop().time() - begin_time
 
 
 async def run_preflight(context: NodeContext) -> list[WrongContent]:
@@ -249,14 +277,12 @@ class Preflight:
         # A store may acknowledge a write before its last replica has it, and may move extents.
         loop = asyncio.get_running_loop()
         start_time, window = loop.time(), self._spec.contract.heal_window
-        first_seconds: dict[_ReplicaProblem, float] = {}  # a move may begin at any time
-        suspects = set(expected_contents)
+        tracker = _ProblemTracker()
         while True:
             elapsed_seconds, damaged = loop.time() - start_time, list[WrongContent]()
-            problem = await self._find_replica_problem(expected_contents, damaged, suspects)
+            problem = await self._find_replica_problem(expected_contents, damaged, tracker)
             if problem:
-                age_seconds = elapsed_seconds - first_seconds.setdefault(problem, elapsed_seconds)
-                if age_seconds >= min(window, _MAX_REPLICATION_SECONDS):
+                if tracker.get_age_seconds(problem) >= min(window, _MAX_REPLICATION_SECONDS):
                     raise ConfigurationError(problem.text)
             elif not damaged or elapsed_seconds >= window:
                 self._wrong_contents += damaged
@@ -286,12 +312,12 @@ class Preflight:
                     )
 
     async def _find_replica_problem(
-        self, expected_contents: dict[int, int], damaged: list[WrongContent], suspects: set[int]
+        self,
+        expected_contents: dict[int, int],
+        damaged: list[WrongContent],
+        tracker: _ProblemTracker,
     ) -> _ReplicaProblem | None:
-        """Return a set-up error. Add the wrong copies that no set-up explains to `damaged`.
-
-        A set-up error persists, so an address without one is removed from `suspects` for good.
-        """
+        """Return a set-up error. Add the wrong copies that no set-up explains to `damaged`."""
         extents = await self.locate_addresses(list(expected_contents))
         extent_blocks = await self.placements.get_extent_blocks()
         probes = [
@@ -316,7 +342,7 @@ class Preflight:
             is_damage = content > 0 or (content < 0 and get_defect(content) <= Defect.CORRUPT)
             if not (is_damage and probe.server_index in confirmed_servers):
                 text = self._describe_mismatch(probe, content)
-                problems.append(_ReplicaProblem(probe.address, text))
+                problems.append(_ReplicaProblem(probe.address, probe.server_index, text))
                 continue
             name = self.placements.registry.get_name(probe.server_index)
             damaged.append(WrongContent(probe.address, [expected], found, server_name=name))
@@ -329,10 +355,9 @@ class Preflight:
                     f"written (state {extent.state.name}), but contract.replica_count is "
                     f"{replica_count}; see the client host's log"
                 )
-                problems.append(_ReplicaProblem(address, text))
-        suspects.intersection_update(problem.address for problem in problems)
-        if suspects:
-            return next(problem for problem in problems if problem.address in suspects)
+                problems.append(_ReplicaProblem(address, None, text))
+        if problem := tracker.select_oldest(problems):
+            return problem
         if extent_blocks and probes:
             # A server that holds none of the sample must at least have its storage.
             await gather_results(
