@@ -4,7 +4,7 @@ import asyncio
 from unittest import mock
 
 from stamphunt.audit.recheck import pending_confirmations
-from stamphunt.audit.recheck.pending_confirmations import PendingConfirmations
+from stamphunt.audit.recheck.pending_confirmations import PendingConfirmations, UnknownExtentError
 from stamphunt.model.accounting import UncheckedReason
 
 
@@ -47,4 +47,24 @@ def test_expired_call_is_counted_as_an_exemption(monkeypatch):
         await confirmations.finish_calls()
 
     asyncio.run(run_test())
+    count_exemption.assert_called_once_with(context, UncheckedReason.UNKNOWN_LOCATION)
+
+
+def test_deferred_calls_are_limited_and_retried(monkeypatch):
+    context, count_exemption = mock.Mock(), mock.Mock()
+    monkeypatch.setattr(pending_confirmations, "_MAX_DEFERRED_CALL_COUNT", 1)
+    monkeypatch.setattr(pending_confirmations, "PLACEMENT_RETRY_SECONDS", 0.0)
+    monkeypatch.setattr(pending_confirmations, "count_exemption", count_exemption)
+    calls = [mock.AsyncMock(side_effect=[UnknownExtentError, None]) for _ in range(4)]
+
+    async def run_test():
+        confirmations = PendingConfirmations(context)
+        for call, block_key in zip(calls[:3], [7, 7, 8], strict=True):
+            confirmations.defer_call(call, {block_key})
+        await confirmations.finish_calls()
+        confirmations.defer_call(calls[3], {7})
+        await confirmations.finish_calls()
+
+    asyncio.run(run_test())
+    assert [call.await_count for call in calls] == [2, 0, 0, 2]
     count_exemption.assert_called_once_with(context, UncheckedReason.UNKNOWN_LOCATION)

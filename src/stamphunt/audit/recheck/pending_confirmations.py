@@ -5,7 +5,7 @@ A late heal erases what a read has found, so such a read cannot be repeated.
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Hashable
 from typing import NoReturn, TypeVar
 
 from stamphunt.audit.worker.sources import SourceError
@@ -21,17 +21,37 @@ Result = TypeVar("Result")
 Confirmation = Callable[[], Awaitable[object]]  # it may be cancelled and called again
 
 CONFIRMATION_TIMEOUT_SECONDS = 300.0
+PLACEMENT_RETRY_SECONDS = 0.5
+_MAX_DEFERRED_CALL_COUNT = 32  # each keeps its read, and repeats a placement query
+
+
+class UnknownExtentError(Exception):
+    """All extents of a confirmation are UNKNOWN. A later call of it may succeed."""
 
 
 class PendingConfirmations:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._deadlines: dict[Confirmation, float] = {}  # times of the event loop
+        self._deferred_keys: dict[Confirmation, set[Hashable]] = {}
         self._has_new_call = asyncio.Event()
 
     def add_call(self, call: Confirmation, deadline: float | None = None) -> None:
         self._deadlines[call] = _compute_deadline() if deadline is None else deadline
         self._has_new_call.set()
+
+    def defer_call(self, call: Confirmation, block_keys: set[Hashable]) -> None:
+        """Add `call`, which raised UnknownExtentError, unless others cover all its `block_keys`.
+
+        The queues offer an undecided block again in each pass.
+        """
+        if not (new_keys := block_keys.difference(*self._deferred_keys.values())):
+            return
+        if len(self._deferred_keys) < _MAX_DEFERRED_CALL_COUNT:
+            self._deferred_keys[call] = new_keys
+            self.add_call(call)
+        else:
+            count_exemption(self._context, UncheckedReason.UNKNOWN_LOCATION)
 
     async def run_call(self, call: Callable[[], Awaitable[Result]]) -> Result:
         """Return the result of `call`. If the caller is cancelled, `call` becomes pending."""
@@ -62,11 +82,20 @@ class PendingConfirmations:
     async def _finish_call(self, call: Confirmation, deadline: float) -> None:
         try:
             async with asyncio.timeout_at(deadline):
-                await call()
+                await _retry_call(call)
         except (RpcError, SourceError, TimeoutError) as error:
             logger.warning("cannot confirm an earlier read: %r", error)
             count_exemption(self._context, UncheckedReason.UNKNOWN_LOCATION)
         self._deadlines.pop(call, None)
+        self._deferred_keys.pop(call, None)
+
+
+async def _retry_call(call: Confirmation) -> object:
+    while True:
+        try:
+            return await call()
+        except UnknownExtentError:
+            await asyncio.sleep(PLACEMENT_RETRY_SECONDS)
 
 
 def _compute_deadline() -> float:

@@ -23,8 +23,11 @@ from msgspec import structs
 from stamphunt.audit.extent_map import ExtentMap
 from stamphunt.audit.recheck.pending_confirmations import (
     CONFIRMATION_TIMEOUT_SECONDS,
+    PLACEMENT_RETRY_SECONDS,
     PendingConfirmations,
+    UnknownExtentError,
 )
+from stamphunt.audit.recheck.rows import select_unhealed
 from stamphunt.audit.scanner.late_reads import RELEASE_READS
 from stamphunt.audit.scheduler.environment import AuditEnvironment, Generation
 from stamphunt.audit.scheduler.late_heals import LateHealWatch
@@ -54,7 +57,6 @@ Result = TypeVar("Result")
 _RELEASE_TIMEOUT_SECONDS = 3.0
 _MAX_CONFIRMATION_COUNT = 32
 _MAX_CONFIRMATION_SECONDS = 3.0
-_PLACEMENT_RETRY_SECONDS = 0.5
 
 
 class _ReadContents(NamedTuple):
@@ -139,8 +141,10 @@ class Comparator:
                 extent_map, result.second, start_seconds, has_all_copies=listed is None
             )
             report_replicas = partial(self._report_replicas, extent_map, result.second, is_wrong)
-            is_decided, is_void[is_confirmed] = await self._run_confirmation(
-                partial(report_replicas, generation.seconds, start_seconds, listed)
+            is_decided, is_void[is_confirmed] = await self._confirm_mismatch(
+                partial(report_replicas, generation.seconds, start_seconds, listed),
+                result.second,
+                is_wrong,
             )
             is_undecided[is_confirmed] = ~is_decided
         undecided = self._defer_blocks(first, extent_map, is_undecided & ~is_void)
@@ -156,7 +160,8 @@ class Comparator:
         """Read the replicas twice, without the judges.
 
         `record_copies` gets the contents, and a mask of those that must include every write before
-        `generation`. Both have one row per copy.
+        `generation`. Both have one row per copy. The mask omits the blocks whose copies all hold
+        one version. If the extents are UNKNOWN, `record_copies` is called after the return.
         """
         start_seconds = self._faults.get_time()
         group = SourceGroup(self._environment.context, self._environment.plan_sources(extent_map))
@@ -164,6 +169,7 @@ class Comparator:
         found = _ReadContents(addresses, first_read.contents)
         is_stable = found.contents == (await group.read_blocks(addresses)).contents
         is_stable &= ~self._select_unversioned_missing(extent_map, found, start_seconds)
+        is_stable &= select_unhealed(found.contents.T)
 
         async def confirm_read() -> None:
             is_due, _ = await self._select_due_copies(
@@ -171,7 +177,7 @@ class Comparator:
             )
             await record_copies(first_read, is_due)
 
-        await self._run_confirmation(confirm_read)
+        await self._run_confirmation(confirm_read, "unjudged", addresses[is_stable.any(axis=0)])
 
     async def confirm_earlier_read(
         self,
@@ -240,7 +246,7 @@ class Comparator:
         is_quiescent = first.history.is_quiescent & second.history.is_quiescent
         is_landing = select_possibly_landing(self._environment.context.spec.layout, first, second)
         is_wrong &= ~is_landing | (is_quiescent & (start_seconds >= unfenced_deadline))
-        is_decided, is_void = await self._run_confirmation(
+        is_decided, is_void = await self._confirm_mismatch(
             partial(
                 self._report_replicas,
                 extent_map,
@@ -248,7 +254,9 @@ class Comparator:
                 is_wrong,
                 undecided.seconds,
                 start_seconds,
-            )
+            ),
+            second,
+            is_wrong,
         )
         is_undecided = (second.select_suspects() | second.select_busy()) & ~is_decided & ~is_void
         undecided_again = self._defer_blocks(second, extent_map, is_undecided)
@@ -258,8 +266,28 @@ class Comparator:
             )
         return ComparisonOutcome(result, undecided_again, second.addresses[is_void])
 
-    async def _run_confirmation(self, call: Callable[[], Awaitable[Result]]) -> Result:
-        return await (self._confirmations.run_call(call) if self._confirmations else call())
+    async def _confirm_mismatch(
+        self,
+        report_replicas: Callable[[], Awaitable[tuple[BoolArray, BoolArray]]],
+        found: Observation,
+        is_wrong: BoolArray,
+    ) -> tuple[BoolArray, BoolArray]:
+        """Return the result of `report_replicas`. If it is deferred, the wrong blocks are void."""
+        has_wrong: BoolArray = np.logical_or.reduce(is_wrong)
+        result = await self._run_confirmation(report_replicas, "judged", found.addresses[has_wrong])
+        return result or (np.zeros_like(has_wrong), has_wrong)
+
+    async def _run_confirmation(
+        self, call: Callable[[], Awaitable[Result]], read_kind: str, addresses: Int64Array
+    ) -> Result | None:
+        """Return None if `call` is deferred: the callers' loops and slots serve all extents."""
+        if not self._confirmations:
+            return await call()
+        try:
+            return await self._confirmations.run_call(call)
+        except UnknownExtentError:
+            self._confirmations.defer_call(call, {(read_kind, item) for item in addresses.tolist()})
+            return None
 
     def _select_unversioned_missing(
         self,
@@ -478,6 +506,7 @@ class Comparator:
         """Only a version shows that an extent has not moved during an outage of the queries.
 
         A known extent does not wait for an UNKNOWN one, whose blocks the queues offer again.
+        Raises UnknownExtentError if all are UNKNOWN, and a pending confirmation can wait for them.
         """
         locator, extent_group = self._environment.locator, extent_map.extent_group
         has_versions = all(location.version for location in extent_map.locations)
@@ -486,12 +515,13 @@ class Comparator:
             try:
                 current = await locator.query_locations(extent_group)
                 is_known = current.mark_extents(lambda _, item: item.state != ExtentState.UNKNOWN)
-                if is_known.any() or self._faults.get_time() >= deadline:
-                    return current
+                if self._confirmations and has_versions and not is_known.any():
+                    raise UnknownExtentError
+                return current
             except PlacementUnavailableError:
                 if self._faults.get_time() >= deadline or locator.geometry != extent_group.geometry:
                     raise
-            await asyncio.sleep(_PLACEMENT_RETRY_SECONDS)
+            await asyncio.sleep(PLACEMENT_RETRY_SECONDS)
 
     def _select_arrived(self, extent_map: ExtentMap, start_seconds: float) -> BoolArray:
         history = self._environment.locator.history
