@@ -65,7 +65,34 @@ def test_deadline_has_the_duration_in_seconds_without_a_stall(stalls, start, dur
     working = [second for second in range(start, 200) if not {(1, second), (2, second)} & stalled]
     assert health.compute_deadline([0, 1], start, duration) == working[duration - 1] + 1
     machines = [machine for machine, _ in stalled]
-    assert health.get_stall_seconds() == max(map(machines.count, range(5)))
+    totals, union = sorted(map(machines.count, range(5))), len({second for _, second in stalled})
+    assert totals[-1] <= health.get_stall_seconds() <= min(union, sum(totals[-3:]))
+    if len(set(machines)) <= 3:
+        assert health.get_stall_seconds() == union
+
+
+@pytest.mark.parametrize("machines", [(1, 2, 3), (7, 8, 9), (1, 2, 3, 7, 8)])
+@pytest.mark.parametrize("round_count", [10, 1000])
+@pytest.mark.parametrize("is_simultaneous", [False, True])
+def test_stall_total_is_the_union_that_extends_one_window(machines, round_count, is_simultaneous):
+    health = ReplicaSetHealth(3.0, MACHINE_INDEXES | {"metadata": [7, 8, 9]})
+    for round_index in range(round_count):
+        for offset, machine in enumerate(machines):
+            begin = 20 * round_index + (0 if is_simultaneous else 3 * offset)
+            health.apply_event(create_stall(machine, begin, begin + 2))
+    expected = 2 * round_count * (1 if is_simultaneous else len(machines))
+    assert health.get_stall_seconds() == expected
+    restarted = ReplicaSetHealth(3.0, MACHINE_INDEXES | {"metadata": [7, 8, 9]})
+    restarted.load_stalls(health.stalls)
+    minimum = expected if round_count == 10 else 2 * round_count  # old spans have been merged
+    assert minimum <= restarted.get_stall_seconds() <= expected
+
+
+def test_stall_total_does_not_add_up_the_stalls_of_400_machines():
+    health = ReplicaSetHealth(600, {"server": range(400)})
+    for machine in range(400):  # each is the longest so far
+        health.apply_event(create_stall(machine, 2 * machine, 2 * machine + 1 + machine / 400))
+    assert health.get_stall_seconds() == pytest.approx(6, abs=0.1)
 
 
 def test_window_of_unknown_servers_does_not_add_up_the_stalls_of_400_machines():

@@ -91,9 +91,12 @@ class Timeline:
         for event in sorted(events, key=lambda event: event.begin_seconds):
             self._apply_event(event)
         counters = await retry_until_available(lambda: self._metadata.get_prefix(_STALLS_PREFIX))
-        for key, entry in counters.items():
-            machine_index = int(key.removeprefix(_STALLS_PREFIX))
-            self.health.stalls[machine_index] = json.decode(entry.value, type=StallCounter)
+        self.health.load_stalls(
+            {
+                int(key.removeprefix(_STALLS_PREFIX)): json.decode(entry.value, type=StallCounter)
+                for key, entry in counters.items()
+            }
+        )
         if anchors := await retry_until_available(lambda: self._metadata.get(_ANCHORS_KEY)):
             self.wall_clock_anchors = json.decode(anchors.value, type=list[WallClockAnchor])
         clock = await retry_until_available(lambda: self._metadata.get(_CLOCK_KEY))

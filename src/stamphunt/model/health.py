@@ -81,6 +81,9 @@ class ReplicaSetHealth:
         self._most_stalled: dict[tuple[float, float, int], list[int]] = {}  # until the next event
         self._listed_stall_ids: deque[str] = deque()
         self.stalls: dict[int, StallCounter] = {}  # by machine index
+        # The `replica_count` machines without a metadata node that have the largest totals.
+        self._longest_stalled: list[int] = []
+        self._stall_union = StallCounter()  # see `get_stall_seconds`
         self._last_damage_ids: dict[tuple[EventRole, str], str] = {}  # by role and action
         self._verified_seconds: dict[int, float] = {}  # by server
         self.damaged_servers: set[int] = set()  # see `is_damaged`
@@ -113,6 +116,9 @@ class ReplicaSetHealth:
             assert event.end_seconds is not None
             counter = self.stalls.setdefault(event.index, StallCounter())
             counter.add_stall(event.begin_seconds, event.end_seconds)
+            self._rank_machine(event.index)
+            if event.index in self._list_union_machines():
+                self._stall_union.add_stall(event.begin_seconds, event.end_seconds)
             if previous is None:
                 self._listed_stall_ids.append(event.id)
             if len(self._listed_stall_ids) > _LISTED_STALL_COUNT:
@@ -136,6 +142,16 @@ class ReplicaSetHealth:
         elif previous is None or previous.end_seconds is None:
             self._open_events.pop(event.id, None)
             bisect.insort(self._ends, (event.end_seconds, event.id))
+
+    def load_stalls(self, counters: Mapping[int, StallCounter]) -> None:
+        """Restore `stalls`. The union omits merged spans, because their overlap is unknown."""
+        self.stalls.update(counters)
+        for machine in counters:
+            self._rank_machine(machine)
+        spans = (span for item in self._list_union_machines() for span in self.stalls[item].spans)
+        for begin, end, seconds in sorted(spans):
+            if seconds >= end - begin:
+                self._stall_union.add_stall(begin, end)
 
     def list_required_ids(self) -> set[str]:
         """Return the events from which a restarted coordinator derives the state of each node."""
@@ -257,8 +273,14 @@ class ReplicaSetHealth:
         return self.compute_deadline(servers, start_seconds, self._late_write_window, hosts)
 
     def get_stall_seconds(self) -> float:
-        """Return the total duration of the stalls on the machine that was stalled longest."""
-        return max((stalls.total_seconds for stalls in self.stalls.values()), default=0.0)
+        """Return for how long stalls have suspended the window of unknown servers.
+
+        As in `compute_deadline`, that is the union over the machines of the metadata nodes and the
+        `replica_count` others that were stalled longest. The union also has the stalls of machines
+        that have since left that ranking, so the totals of the current ones are its upper bound.
+        """
+        totals = [self.stalls[machine].total_seconds for machine in self._list_union_machines()]
+        return max([*totals, min(self._stall_union.total_seconds, math.fsum(totals))])
 
     def mark_verified(self, server: int, as_of_seconds: float) -> None:
         """Record that all writes to `server` up to `as_of_seconds` are on it, or are reported."""
@@ -300,6 +322,18 @@ class ReplicaSetHealth:
             self.damaged_servers.add(server)
         else:
             self.damaged_servers.discard(server)
+
+    def _rank_machine(self, machine: int) -> None:
+        """Call it when the total of `machine` has grown."""
+        if machine not in self._metadata_machines and machine not in self._longest_stalled:
+            self._longest_stalled = heapq.nlargest(
+                max(self._replica_count, 1),
+                [*self._longest_stalled, machine],
+                key=lambda item: self.stalls[item].total_seconds,
+            )
+
+    def _list_union_machines(self) -> list[int]:
+        return [*self._longest_stalled, *(self._metadata_machines & self.stalls.keys())]
 
     def _list_most_stalled(self, start_seconds: float, duration: float, count: int) -> list[int]:
         def get_own_deadline(machine: int) -> float:
