@@ -88,6 +88,27 @@ async def test_copy_digests_limit_a_waiver_until_a_run_reports_other_damage(
 
 
 @pytest.mark.parametrize(
+    ("has_digests", "wrong_server", "expected"),
+    [(True, KILL.node, ["kill"]), (False, KILL.node, []), (True, "other", []), (True, None, [])],
+)
+async def test_read_back_of_a_second_wrong_copy_inherits_the_action(
+    tmp_path, has_digests, wrong_server, expected
+):
+    async with start_cluster(tmp_path) as cluster:
+        run = create_collector(cluster, 0)
+        await run.report([create_digest_finding(1)], [])
+        if has_digests:
+            await run.record_script_damage({1})
+        finding = create_finding(9, "read_back", faults=[])
+        [wrong_copy] = (item for item in finding.replicas if item.server == KILL.node)
+        finding.replicas = (
+            [structs.replace(wrong_copy, server=wrong_server)] if wrong_server else []
+        )
+        await create_collector(cluster, 1).report([finding], [])
+    assert finding.inherited_actions == expected
+
+
+@pytest.mark.parametrize(
     ("audited_offsets", "offset", "expected"),
     [([5], 5, "known"), ([5], 7, "known"), ([5], 2, None), ([5, 2], 2, "known"), ([], 2, "known")],
 )

@@ -35,7 +35,7 @@ class _Damage(NamedTuple):
     is_partial: bool
     audited_offsets: list[int]  # where the audits after a partial read found the script wrong
 
-    def includes(self, finding: Finding) -> bool:
+    def includes(self, finding: Finding, ignores_stamps: bool) -> bool:
         """Equal content on another replica, or after another write, is new damage.
 
         The preflight check expects zeros in each block that it has not written yet.
@@ -44,7 +44,7 @@ class _Damage(NamedTuple):
         is_rewritten = self.expected_stamps.isdisjoint(stamps - _ROUTE_PROBE_STAMPS)
         offsets, script = self.audited_offsets, finding.script
         is_extended = bool(offsets and script and script.offset < min(offsets))
-        is_rewritten &= is_extended or not self.is_partial
+        is_rewritten &= (is_extended or not self.is_partial) and not ignores_stamps
         if is_rewritten and (self.expected_stamps or stamps) and stamps != _UNWRITTEN_STAMPS:
             return False
         return self.servers.issuperset(finding.list_wrong_servers())
@@ -74,6 +74,14 @@ class ScriptDamage(Struct):
         """Return whether an audit's `finding` has a wrong copy that is certainly new."""
         known, script = self.copy_digests, finding.script
         return known is not None and script is not None and not known >= {*script.copy_digests}
+
+    def defers_to_audit(self, finding: Finding) -> bool:
+        """Return whether `finding` is a read-back of wrong copies that the audit checks by digest.
+
+        The store may serve any of them, whereas the journal has the stamps of only one.
+        """
+        is_read_back = finding.script is not None and finding.source == "read_back"
+        return is_read_back and self.copy_digests is not None and bool(finding.list_wrong_servers())
 
     def is_outdated_by(self, finding: Finding) -> bool:
         """A run's `finding` may be waived, and concern copies that `copy_digests` lacks."""
@@ -164,7 +172,9 @@ class InheritedDamage:
         if self.script_damage.lacks_copy(finding):
             return []
         earlier = self._damage.get((finding.address, finding.content), [])
-        return sorted({name for item in earlier if item.includes(finding) for name in item.actions})
+        ignores_stamps = self.script_damage.defers_to_audit(finding)
+        matching = (item for item in earlier if item.includes(finding, ignores_stamps))
+        return sorted({name for item in matching for name in item.actions})
 
     def admit_duplicate(self, finding: Finding, is_imported: bool = False) -> bool:
         """Return True, once, for new stored damage that equals a finding of an earlier run.
