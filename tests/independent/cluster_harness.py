@@ -62,12 +62,12 @@ class SupervisedMachines(Machines):
         for index in range(len(self.names)):
             self.start_node(index)
 
-    def start_node(self, index):
+    def start_node(self, index, *options):
         name = self.names[index]
         command = ["ip", "netns", "exec", name, *COMMAND, "node", self.cluster_file, name]
         with (self.directory / f"node-{index}.log").open("ab") as log:
             self._nodes[index] = subprocess.Popen(
-                command, stdout=log, stderr=log, env=self.environment
+                [*command, *options], stdout=log, stderr=log, env=self.environment
             )
 
     def signal_node(self, index, signal_number):

@@ -8,10 +8,13 @@ import secrets
 import select
 import signal
 import sys
+import time
 from collections.abc import Callable
 from contextlib import closing
 from multiprocessing.process import BaseProcess
 from pathlib import Path
+
+from msgspec import DecodeError
 
 from stamphunt.agent import protocol
 from stamphunt.agent.metadata_monitor import OutageCounter
@@ -117,8 +120,35 @@ def _start_agent(
         "run %016x is %s; data and logs are in %s", spec.layout.run_id, state, run.directory
     )
     if not announcement.is_running and run.index not in spec.machine_indexes["checker"]:
-        return None
+        return _start_process(_undo_faults, run, config) if _needs_undo(run) else None
     return _start_process(_run_machine, run, config, announcement.is_running, outages)
+
+
+def _needs_undo(run: MachineRun) -> bool:
+    """Return whether a fault of the user's store is still in effect, as after a reboot."""
+    try:
+        return not list_store_services(run.spec.scenario) and has_unfinished_faults(run.directory)
+    except (OSError, DecodeError) as error:
+        logger.error("cannot read the fault records in %s: %s", run.directory, error)
+        return False
+
+
+def _undo_faults(run: MachineRun, config: HostConfig) -> None:
+    """Run an agent without processes, whose start undoes the faults of the ended `run`."""
+
+    async def wait_until_undone() -> None:
+        while await asyncio.to_thread(_needs_undo, run):
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+    logger.info("undoing the faults that run %016x has left", run.spec.layout.run_id)
+    try:
+        # Without its hooks, a fault would count as undone.
+        check_faults(run.spec, run.index, config, has_services=False)
+        with lock_run_directory(run.directory):
+            run_agent(run, config, wait_until_undone, roles=())
+    except (ConfigurationError, OSError) as error:
+        logger.error("%s", error)
+        time.sleep(_RETRY_DELAY_SECONDS)
 
 
 def _start_process(function: Callable[..., None], *arguments: object) -> BaseProcess:
