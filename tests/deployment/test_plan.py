@@ -22,8 +22,8 @@ def test_local_run_listens_outside_the_ephemeral_ports(request):
     [
         ({}, (1, 2)),
         ({"nodes": [1]}, (2,)),
-        ({"count": 8}, (1, 2)),
-        ({"count": 9}, ()),
+        ({"count": 7}, (1, 2)),
+        ({"count": 8}, ()),
         ({"role": "client", "nodes": [1]}, (1, 2)),
         ({"action": "partition", "sides": [["server-0"], ["server-2"]]}, (1,)),
     ],

@@ -152,10 +152,10 @@ def test_copy_that_returns_while_the_adapter_answers_unknown_extent_is_no_findin
     assert report.outcome == "pass", report
 
 
-@pytest.mark.parametrize("is_judge_paused", [False, True])
-def test_deadline_is_enforced_if_a_placement_outage_outlasts_the_load(is_judge_paused):
-    pause = TimedFault("load", 2.0, "pause", "judge-0", seconds=4.0)
-    faults = [PLACEMENT_OUTAGE._replace(seconds=25.0), *[pause] * is_judge_paused]
+@pytest.mark.parametrize("pause_times", [[], [("load", 2.0)], [("damage", 0.6)]], ids=str)
+def test_deadline_is_enforced_if_a_placement_outage_outlasts_the_load(pause_times):
+    pauses = [TimedFault(*time, "pause", "judge-0", seconds=4.0) for time in pause_times]
+    faults = [PLACEMENT_OUTAGE._replace(seconds=25.0), *pauses]
     assert_failed(run_with_stale_copy(faults, LATE_WINDOWS))
     assert run_with_stale_copy(faults, TIMELY_WINDOWS).outcome == "pass"
 
@@ -167,14 +167,13 @@ def test_passes_continue_while_an_idle_read_waits_for_a_placement_query():
 
 
 @pytest.mark.parametrize(
-    "outage_variants", [(), (answer_unknown_extent,)], ids=["error", "unknown"]
+    "variants",
+    [(), (require_placement_queries,), (require_placement_queries, answer_unknown_extent)],
+    ids=["cached", "error", "unknown"],
 )
-def test_deadline_is_enforced_if_a_placement_outage_precedes_the_write(outage_variants):
+def test_deadline_is_enforced_if_a_placement_outage_precedes_the_write(variants):
     """Only the coordinator knows the block's location, and only from before the outage."""
-    faults, variants = (
-        [PLACEMENT_OUTAGE._replace(anchor="load")],
-        (require_placement_queries, *outage_variants),
-    )
+    faults = [PLACEMENT_OUTAGE._replace(anchor="load")]
     assert_failed(run_with_stale_copy(faults, LATE_WINDOWS, *variants, placement="chunks"))
     report = run_with_stale_copy(faults, TIMELY_WINDOWS, *variants, placement="chunks")
     assert report.outcome == "pass", report
