@@ -13,18 +13,14 @@ them at the end of the prefilled data, and then sequential batches. It ends afte
 or a new fault. It only queues differences, so the confirmation rule still decides what is a finding. The tester's case
 now gives `late_heal`, with 22 s in `heal_times`.
 
-**Cost.** None for a server whose comparison ends before its deadline. Any other is verified later. These are the times
-from the deadline to the verification in the in-process test cluster, on a busy machine, three alternating runs each:
-
-| Data | Without the remainder | With it |
-|---|---|---|
-| 512 MiB, prefilled | 0.2 s, 4 MiB read | 0.7 to 1.1 s, 260 MiB |
-| 2 PiB, sparse, 32 MiB written | 0.1 to 0.2 s, 6 to 12 MiB | 0.8 to 1.6 s, 26 MiB |
+**Cost.** None for a server whose comparison ends before its deadline. Any other is verified after the samples, and is read for up to 10 s.
 
 **What remains.** On a server with more data, a few late blocks that no sample hits, and that are no recent writes, are
 found only if they are still wrong when the scrub, a client or the final audit reads them.
 
-**What failed.** Sixteen samples in sequence took most of a limit of 5 s, because each batch waits for the judges. They
+**What failed.** At first the sequential batches delayed the verification too. A second tester showed that only 5 of 7 guarded
+wipes then ran, and that generated wipes all hit one server.
+Sixteen samples in sequence took most of a limit of 5 s, because each batch waits for the judges. They
 now run concurrently. A comparison to the end of the data was not tried: it would keep a correct server with terabytes
 unverified for hours, and the generator from starting faults on its peers.
 

@@ -1,5 +1,6 @@
 """The comparison of a damaged server that has not ended at the heal deadline."""
 
+import asyncio
 import math
 
 import pytest
@@ -33,10 +34,29 @@ async def wipe_blocks(cluster, addresses):
     await wait_until(lambda: cluster.faults.health.is_verified(1))
 
 
+def is_comparison_running():
+    return any(task.get_coro().__name__ == "_compare_server" for task in asyncio.all_tasks())
+
+
+async def test_sequential_comparison_does_not_delay_the_verification(tmp_path, monkeypatch):
+    compare_batch = scrub.Scrubber._compare_batch
+
+    async def block_sequential_batch(scrubber, extent_map, cursor, byte_count, set_count):
+        if byte_count == scrub._OVERDUE_BATCH_BYTES:
+            await asyncio.Event().wait()
+        return await compare_batch(scrubber, extent_map, cursor, byte_count, set_count)
+
+    monkeypatch.setattr(scrub.Scrubber, "_compare_batch", block_sequential_batch)
+    async with start_cluster(tmp_path, **OPTIONS) as cluster:
+        await wipe_blocks(cluster, [])
+        assert is_comparison_running()
+
+
 async def test_blocks_after_the_first_overdue_batch_are_compared(tmp_path):
     addresses = [2000, make_address(1, 1234)]
     async with start_cluster(tmp_path, **OPTIONS) as cluster:
         await wipe_blocks(cluster, addresses)
+        await wait_until(lambda: not is_comparison_running() and cluster.ledger.count >= 2)
     assert [item[1:] for item in cluster.list_findings()] == [(item, [1]) for item in addresses]
 
 
@@ -61,6 +81,7 @@ async def test_correct_server_is_verified_after_a_bounded_comparison(tmp_path, m
     monkeypatch.setattr(scrub, "_MAX_OVERDUE_BYTES", 8 << 20)
     async with start_cluster(tmp_path, **OPTIONS | {"file_blocks": 2 * FILE_BLOCKS}) as cluster:
         await wipe_blocks(cluster, [])
+        await wait_until(lambda: not is_comparison_running())
         read_bytes = cluster.auditor.get_progress().audited_bytes_by_server["server-1"]
     assert cluster.ledger.count == 0
     assert read_bytes <= (4 + 8) << 20

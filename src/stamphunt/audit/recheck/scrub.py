@@ -8,6 +8,7 @@ import contextlib
 import logging
 import math
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple, NoReturn
 
 import numpy as np
@@ -36,7 +37,7 @@ _FIRST_BATCH_BYTES = 4 << 20
 _MAX_QUEUED_DIFFERENCES = 256
 _BACKOFF_SHARE_OF_AGE = 0.2
 _MAX_BACKOFF_SECONDS = 4.0
-# These limit the comparison of one server after its heal deadline, which delays its verification.
+# These limit the comparison of one server after its heal deadline.
 _SAMPLE_COUNT = 8
 _SAMPLE_BYTES = 1 << 20
 _OVERDUE_BATCH_BYTES = 32 << 20
@@ -106,6 +107,7 @@ class Scrubber:
         """Compare the extents that it holds, and those that have just left it."""
         locator, begin_seconds = self._locator, self._faults.get_time()
         remainders: list[Scope] = []
+        record_comparison = partial(self._recoveries.record_comparison, server, begin_seconds)
         try:
             async for extents, _ in locator.cache.iterate_server_extents([server]):
                 remainders += await self._compare_extents(server, extents)
@@ -114,11 +116,11 @@ class Scrubber:
             # A restarted coordinator also compares the servers of all faults that ended long ago.
             deadline = self._faults.health.get_heal_deadline([server])
             if begin_seconds < deadline + get_late_heal_lifetime(self._spec):
-                await self._compare_remainders(server, remainders)
+                await self._compare_remainders(server, remainders, record_comparison)
+            else:
+                record_comparison()
         except RpcError as error:
             logger.info("cannot compare the data of server=%d: %s", server, error)
-        else:
-            self._recoveries.record_comparison(server, begin_seconds)
 
     async def _compare_extents(self, server: int, extents: Int64Array) -> list[Scope]:
         """Return the part that is not compared at the heal deadline, unless the heal is late."""
@@ -149,11 +151,14 @@ class Scrubber:
             await asyncio.sleep(max(self._pass_interval, backoff))
         return []
 
-    async def _compare_remainders(self, server: int, remainders: list[Scope]) -> None:
+    async def _compare_remainders(
+        self, server: int, remainders: list[Scope], on_sampled: Callable[[], None]
+    ) -> None:
         """Compare a bounded part of `remainders`, which may be terabytes.
 
         The batches before the deadline have trailed the heal, so a late one is further ahead.
         Samples find it, and a sequential comparison finds single blocks. A new fault ends both.
+        The next destructive fault waits for the verification, so only the samples delay that.
         """
         get_fault_end, get_time = self._faults.health.get_last_fault_end, self._faults.get_time
         fault_end, begin_seconds = get_fault_end([server]), get_time()
@@ -181,6 +186,7 @@ class Scrubber:
             if can_continue():  # concurrently, because each batch waits for the judges
                 addresses = self._list_sample_addresses(scope)
                 await gather_results(compare_batch(scope, a, _SAMPLE_BYTES) for a in addresses)
+        on_sampled()
         for scope in remainders:
             cursor = int(scope.ranges.starts[0])
             while cursor < ADDRESS_LIMIT and can_continue():
