@@ -10,7 +10,8 @@
 
 That was not enough. An independent tester (a model) alternated the goal of MooseFS files between 3 and 4, and 3 of 5 starts were refused:
 two brief lacks of one copy, 10 s apart, counted as one. Clearing a block once all its copies were correct failed too, because some copy was nearly always in transit.
-Now a problem of one block on one server must last without a break.
+Now a problem of one block on one server must last without a break. A round that lists too few servers is no break:
+a third tester showed that repeated `UNKNOWN_EXTENT` answers let swapped directories through otherwise.
 
 **Cost.** A refusal can take longer if another block's copy lags first.
 

@@ -8,12 +8,14 @@ When the store served the read-back of a continuation or of its verification fro
 **Cause.** The journal has one finding for the script and content, with the expected stamp of the first copy. The read-back expected
 another stamp, which counted as damage after another write.
 
-**Fix.** If the last audit has saved its digests, a read-back's finding that names a wrong copy inherits the action whatever its stamps.
+**Fix.** If the last audit has saved its digests, a read-back's finding inherits the action whatever its stamps,
+provided that a known copy is wrong in the same way, from the same offset.
 Its wrong servers must still be among the known ones. New stored damage fails through the digests of the audit that precedes the
 read-back. A finding without a wrong copy is compared by its stamps, as before.
 
-**Cost.** In a script that already has waived damage, a further wrong answer with the same `content` key is waived in the read-back
-if the audit before it did not see it. That was already so if it expected the same stamp.
+**Cost.** One more digest of each explaining copy.
+
+**What failed.** At first any wrong copy sufficed. A second tester showed that new corruption on the read path was then waived too.
 
 **Limits.** Without digests (see bug-waived-script-damage-at-another-offset.md), the finding is still not waived.
 

@@ -91,8 +91,9 @@ async def test_copy_digests_limit_a_waiver_until_a_run_reports_other_damage(
     ("has_digests", "wrong_server", "expected"),
     [(True, KILL.node, ["kill"]), (False, KILL.node, []), (True, "other", []), (True, None, [])],
 )
+@pytest.mark.parametrize("is_explained", [True, False], ids=["stored", "read_path"])
 async def test_read_back_of_a_second_wrong_copy_inherits_the_action(
-    tmp_path, has_digests, wrong_server, expected
+    tmp_path, has_digests, wrong_server, expected, is_explained
 ):
     async with start_cluster(tmp_path) as cluster:
         run = create_collector(cluster, 0)
@@ -104,8 +105,9 @@ async def test_read_back_of_a_second_wrong_copy_inherits_the_action(
         finding.replicas = (
             [structs.replace(wrong_copy, server=wrong_server)] if wrong_server else []
         )
+        finding.script.copy_digests = [1] if is_explained else []
         await create_collector(cluster, 1).report([finding], [])
-    assert finding.inherited_actions == expected
+    assert finding.inherited_actions == (expected if is_explained else [])
 
 
 @pytest.mark.parametrize(

@@ -88,6 +88,14 @@ def test_stall_total_is_the_union_that_extends_one_window(machines, round_count,
     assert minimum <= restarted.get_stall_seconds() <= expected
 
 
+def test_stall_total_of_four_machines_whose_ranking_changes():
+    health, totals = ReplicaSetHealth(3.0, MACHINE_INDEXES), []
+    for machine, begin, end in (1, 0, 4), (2, 10, 13), (3, 20, 22), (4, 30, 31), (4, 40, 45):
+        health.apply_event(create_stall(machine, begin, end))
+        totals.append(health.get_stall_seconds())
+    assert totals == [4, 7, 9, 9, 6 + 4 + 3]
+
+
 def test_stall_total_does_not_add_up_the_stalls_of_400_machines():
     health = ReplicaSetHealth(600, {"server": range(400)})
     for machine in range(400):  # each is the longest so far

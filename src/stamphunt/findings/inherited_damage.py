@@ -80,8 +80,9 @@ class ScriptDamage(Struct):
 
         The store may serve any of them, whereas the journal has the stamps of only one.
         """
-        is_read_back = finding.script is not None and finding.source == "read_back"
-        return is_read_back and self.copy_digests is not None and bool(finding.list_wrong_servers())
+        if finding.script is None or finding.source != "read_back" or self.copy_digests is None:
+            return False
+        return bool(finding.script.copy_digests and finding.list_wrong_servers())
 
     def is_outdated_by(self, finding: Finding) -> bool:
         """A run's `finding` may be waived, and concern copies that `copy_digests` lacks."""

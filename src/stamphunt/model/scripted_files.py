@@ -124,7 +124,8 @@ class ScriptEvidence(Struct, kw_only=True):
     expected_size: int | None = None  # after the last issued step; None if the name is absent then
     synced_step: int  # the observation must show this step, or a later one
     steps: list[StepRecord]
-    copy_digests: list[int] = []  # of an audit: see `ScriptInspection.compute_digests`
+    # Of an audit, or of the copies that explain a read-back. See `ScriptInspection`.
+    copy_digests: list[int] = []
 
 
 class ScriptExplanation(Struct, kw_only=True):

@@ -77,23 +77,25 @@ class _ProblemTracker:
     """A set-up error persists. A move may begin at any time, but its problem ends."""
 
     def __init__(self) -> None:
-        self._begin_times: dict[tuple[int, int | None], float] = {}  # by address and server
+        # These are by address and server.
+        self._previous: dict[tuple[int, int | None], _ReplicaProblem] = {}
+        self._begin_times: dict[tuple[int, int | None], float] = {}
         self._ended_keys: set[tuple[int, int | None]] = set()
 
     def select_oldest(self, problems: list[_ReplicaProblem]) -> _ReplicaProblem | None:
         """Call with the problems of each round. Those that have ended before are left out."""
         now = asyncio.get_running_loop().time()
         current = {(item.address, item.server): item for item in problems}
-        self._ended_keys.update(
-            key
-            for key in self._begin_times.keys() - current.keys()
-            if (key[0], None) not in current  # a failed query lists no server
-        )
+        for key, problem in self._previous.items():
+            if (problem.address, None) in current:  # a failed query lists no server
+                current.setdefault(key, problem)
+        self._ended_keys.update(self._previous.keys() - current.keys())
+        self._previous = current
         for key in current:
             self._begin_times.setdefault(key, now)
-        keys = (key for key in current if key not in self._ended_keys)
-        oldest = min(keys, key=self._begin_times.__getitem__, default=None)
-        return current[oldest] if oldest else None
+        return next(
+            (current[key] for key in self._begin_times if key not in self._ended_keys), None
+        )
 
     def get_age_seconds(self, problem: _ReplicaProblem) -> float:
         begin_time = self._begin_times[problem.address, problem.server]

@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
+from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec import Struct, msgpack, structs
@@ -96,6 +97,15 @@ class ScriptInspection:
             key: [item for item in items if item.violation.kind is illegal.violation.kind]
             for key, items in self.copies.items()
             if key[0] in extents
+        }
+        return ScriptInspection(self.locations, copies)
+
+    def select_explaining(self, illegal: IllegalAnswer) -> "ScriptInspection":
+        """Keep the answers that are wrong in the same way as `illegal`, a client's answer."""
+        get_key = attrgetter("violation.name", "violation.kind", "violation.start")
+        copies = {
+            key: [item for item in items if get_key(item) == get_key(illegal)]
+            for key, items in self.copies.items()
         }
         return ScriptInspection(self.locations, copies)
 

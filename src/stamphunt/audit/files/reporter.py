@@ -72,6 +72,9 @@ class FileReporter:
             "correct"
         }
         is_intact &= violation.kind is not ViolationKind.SECOND_NAME  # copies are judged by name
+        if source == "read_back" and finding.script:
+            digests = inspection.select_explaining(illegal).compute_digests(entry.script_id)
+            finding.script.copy_digests = sorted(digests)
         if source == "audit" and finding.script:
             digests = inspection.select_similar(illegal).compute_digests(entry.script_id)
             finding.script.copy_digests = sorted(digests)
