@@ -23,3 +23,5 @@ are missed while `replica_count` others have been stalled longer, and simultaneo
 **Tests.** `test_stall_total_is_the_union_that_extends_one_window`, `test_stall_total_does_not_add_up_the_stalls_of_400_machines`.
 `test_deadline_has_the_duration_in_seconds_without_a_stall` asserted the total of one machine, which was the bug. It now asserts the
 exact union for up to `replica_count` machines, and both bounds for more.
+
+`test_stall_total_covers_machines_that_alternate_while_others_stalled_longer`, an expected failure, shows what remains.

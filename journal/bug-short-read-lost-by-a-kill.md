@@ -23,3 +23,5 @@ read with one block per 0.3 s, under writes and a kill, passed with no unchecked
 differed when it was read again. The acknowledged part of a short write becomes `unknown`, as any running write does.
 
 **Test.** `test_first_block_is_journaled_before_the_remainder_returns` in tests/workload/test_partial_reads.py.
+
+`test_corrupt_piece_is_journaled_if_its_client_is_killed`, an expected failure, shows what remains.

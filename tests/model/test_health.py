@@ -96,6 +96,16 @@ def test_stall_total_of_four_machines_whose_ranking_changes():
     assert totals == [4, 7, 9, 9, 6 + 4 + 3]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="machines are ranked by their totals")
+def test_stall_total_covers_machines_that_alternate_while_others_stalled_longer():
+    health = ReplicaSetHealth(3.0, {"server": range(6)})
+    for machine in range(3):
+        health.apply_event(create_stall(machine, 0, 11))
+    for machine in range(3, 6):
+        health.apply_event(create_stall(machine, 10 * machine, 10 * machine + 10))
+    assert health.get_stall_seconds() >= health.compute_deadline([3, 4, 5], 30, 1) - 31
+
+
 def test_stall_total_does_not_add_up_the_stalls_of_400_machines():
     health = ReplicaSetHealth(600, {"server": range(400)})
     for machine in range(400):  # each is the longest so far

@@ -1,5 +1,6 @@
 """A short read of one block, whose remainder is outstanding until the test releases it."""
 
+import asyncio
 import threading
 
 import pytest
@@ -30,11 +31,11 @@ class ShortReadClient:
             if self.address is not None or len(buffer) == size:
                 return len(buffer)
             self.address, self._remainder_thread = offset // size, threading.current_thread()
-        if self._content == "corrupt":
+        if self._content in ("corrupt", "corrupt_piece"):
             buffer[:size] = b"x" * size
         elif self._content == "unwritten":
             buffer[:size] = generate_block(self._layout, self.address, make_stamp(2, 1 << 30))
-        return size
+        return size // 2 if self._content == "corrupt_piece" else size
 
     def get_size(self, path):
         return self._layout.file_size
@@ -43,10 +44,8 @@ class ShortReadClient:
         pass
 
 
-@pytest.mark.parametrize("is_killed", [True, False], ids=["killed", "completed"])
-@pytest.mark.parametrize("content", ["correct", "corrupt", "unwritten"])
-async def test_first_block_is_journaled_before_the_remainder_returns(tmp_path, content, is_killed):
-    clients = []
+def run_short_reads(directory, content, clients):
+    """Return the context of a load, whose client is added to `clients`."""
 
     def prepare(harness):
         async def open_session(*_):
@@ -55,12 +54,32 @@ async def test_first_block_is_journaled_before_the_remainder_returns(tmp_path, c
         clients.append(ShortReadClient(harness.spec.layout, content))
         harness.store.open_session = open_session
 
+    workload = {"client_count": 1, "file_count": 1, "read_fraction": 1.0, "read_blocks": (2, 4)}
+    return run_load(directory, prepare=prepare, **workload)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only whole blocks are recorded")
+async def test_corrupt_piece_is_journaled_if_its_client_is_killed(tmp_path):
+    async with run_short_reads(tmp_path, "corrupt_piece", clients := []) as harness:
+        [client] = clients
+        try:
+            await harness.wait_until(lambda: client.address is not None)
+            await asyncio.sleep(1)
+            await harness.stop_process("client-0")
+        finally:
+            client.is_released.set()
+        await harness.drain()
+    assert (harness.journal.get_records(RecordKind.READ_RESULT)["flags"] & FLAG_HAS_PAYLOAD).any()
+
+
+@pytest.mark.parametrize("is_killed", [True, False], ids=["killed", "completed"])
+@pytest.mark.parametrize("content", ["correct", "corrupt", "unwritten"])
+async def test_first_block_is_journaled_before_the_remainder_returns(tmp_path, content, is_killed):
     def get_second_reads():
         results = harness.journal.get_records(RecordKind.READ_RESULT)
         return results[(results["operation"] % 16 == 1) & (results["address"] == client.address)]
 
-    workload = {"client_count": 1, "file_count": 1, "read_fraction": 1.0, "read_blocks": (2, 4)}
-    async with run_load(tmp_path, prepare=prepare, **workload) as harness:
+    async with run_short_reads(tmp_path, content, clients := []) as harness:
         [client] = clients
         try:
             await harness.wait_until(lambda: client.address is not None and len(get_second_reads()))
