@@ -4,7 +4,10 @@ No result may depend on whether a race in a store occurs. So a test either avoid
 defect of `docs/store-defects.md`, or takes the expected findings from the store's disks.
 """
 
+import contextlib
+import itertools
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -15,7 +18,7 @@ from benchmarks.support.scenarios import (
     read_json_lines,
     run_scenario,
 )
-from examples.compare_copies import find_differing_blocks, list_copies
+from examples.compare_copies import find_differing_blocks, list_bricks, list_copies
 from tests.support.real_stores import (
     HOST_CONFIG_PATH,
     SHARDED,
@@ -24,7 +27,7 @@ from tests.support.real_stores import (
     enter_store,
     read_example,
 )
-from tests.support.runs import Run, run_command
+from tests.support.runs import Run, run_command, wait_until
 
 BLOCK_SIZE = 4096
 # With several servers down at once, MooseFS can lose chunks, and GlusterFS writes.
@@ -47,15 +50,59 @@ def start_example(directory, store_name, scenario_name, **overrides):
     return Run(directory).start(path, "--host-config", HOST_CONFIG_PATH)
 
 
-def check_findings_against_disks(run, moves_data=False):
+def list_absent_copies():
+    """Return (name, brick) of each file that is empty or absent there, but not on both peers."""
+
+    def has_data(path):
+        with contextlib.suppress(FileNotFoundError):
+            return path.stat().st_size > 0
+        return False
+
+    bricks, absent = list_bricks(), set()
+    names = {str(path.relative_to(brick)) for brick in bricks for path in brick.glob("stamp*/f*")}
+    for name, first in itertools.product(names, range(0, len(bricks), 3)):
+        lacking = [brick for brick in bricks[first : first + 3] if not has_data(brick / name)]
+        if len(lacking) == 1:
+            absent.add((name, str(lacking[0])))
+    return absent
+
+
+def watch_absent_copies(run):
+    """Return the copies that GlusterFS lacks throughout the phase `heal_window`.
+
+    A client's lookup heals them, so the disks show nothing after the read-back.
+    """
+    samples = []
+
+    def add_sample():
+        phase, absent = run.read_status()["phase"], list_absent_copies()
+        if phase == run.read_status()["phase"] == "heal_window":
+            samples.append(absent)
+        return phase in ("final_audit", "done") or run.process.poll() is not None
+
+    wait_until(add_sample, 600)
+    return set.intersection(*samples) if samples else set()
+
+
+def is_absent_copy(finding, absent_copies):
+    wrong = [item for item in finding["replicas"] if item["state"] != "correct"]
+    copies = {(finding["file"], item["server"].partition(":")[2]) for item in wrong}
+    is_missing = {item["state"] for item in wrong} == {"missing"}
+    is_overdue = finding["kind"] in ("late_heal", "missing_replica")
+    return is_overdue and is_missing and copies <= absent_copies
+
+
+def check_findings_against_disks(run, moves_data=False, absent_copies=frozenset()):
     """Require `pass`, or exactly the mismatches that are on the disks. Return the verdict.
 
-    A migration of GlusterFS sometimes leaves one. Moving files can be compared only in part.
+    A migration of GlusterFS sometimes leaves one, or one of `absent_copies`. Moving files can be
+    compared only in part.
     """
     run.process.wait()
     findings = [item for item in run.read_findings() if not item["waiver"]]
-    assert [item for item in findings if item["kind"] != "replica_mismatch"] == []
-    reported = {(item["file"], item["block"]) for item in findings}
+    mismatches = [item for item in findings if not is_absent_copy(item, absent_copies)]
+    assert [item for item in mismatches if item["kind"] != "replica_mismatch"] == []
+    reported = {(item["file"], item["block"]) for item in mismatches}
     if not moves_data:
         assert reported == find_differing_blocks()
     elif reported:
@@ -132,8 +179,10 @@ def test_store_passes_generated_faults_while_it_rebalances(
         run.wait_for_load_seconds(15)
         run.wait_for_status(lambda status: list_generated_actions(status) == {"kill", "pause"})
         run.wait_for_status(has_enough_writes)
-        run_command("finish", run.directory)
-        verdict = check_findings_against_disks(run, moves_data=True)
+        with ThreadPoolExecutor() as executor:
+            executor.submit(run_command, "finish", run.directory)
+            absent_copies = watch_absent_copies(run) if store_name == "gluster" else set()
+        verdict = check_findings_against_disks(run, moves_data=True, absent_copies=absent_copies)
     assert verdict["verdict"] == "pass" or store_name == "gluster"
     assert list_generated_actions(verdict) == {"kill", "pause"}
 
