@@ -10,7 +10,7 @@ finding could never be confirmed. The probable cause in the store is a migration
 did not repeat it, so the finding itself is not confirmed.
 
 **Fix.** The test polls the bricks itself. It accepts `late_heal` and `missing_replica` only for a copy that it saw absent on that brick throughout the
-phase `heal_window`, while both peers had data. In a control run, a copy that was deleted in that phase was reported, and confirmed so.
+phase `heal_window`, for at least 38 s by its own clock, while both peers had data. In a control run, a copy that was deleted in that phase was reported, and confirmed so.
 
 **Cost.** None.
 

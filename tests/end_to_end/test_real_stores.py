@@ -7,6 +7,8 @@ defect of `docs/store-defects.md`, or takes the expected findings from the store
 import contextlib
 import itertools
 import shutil
+import stat
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -55,7 +57,8 @@ def list_absent_copies():
 
     def has_data(path):
         with contextlib.suppress(FileNotFoundError):
-            return path.stat().st_size > 0
+            status = path.stat()  # the sticky bit marks a link, or an unfinished migration's target
+            return status.st_size > 0 and not status.st_mode & stat.S_ISVTX
         return False
 
     bricks, absent = list_bricks(), set()
@@ -67,21 +70,23 @@ def list_absent_copies():
     return absent
 
 
-def watch_absent_copies(run):
+def watch_absent_copies(run, min_seconds):
     """Return the copies that GlusterFS lacks throughout the phase `heal_window`.
 
+    That phase follows all faults, and must last `min_seconds` by this process's clock.
     A client's lookup heals them, so the disks show nothing after the read-back.
     """
-    samples = []
+    samples, times = [], []
 
     def add_sample():
         phase, absent = run.read_status()["phase"], list_absent_copies()
         if phase == run.read_status()["phase"] == "heal_window":
             samples.append(absent)
-        return phase in ("final_audit", "done") or run.process.poll() is not None
+            times.append(time.monotonic())
+        return phase in ("final_audit", "done")
 
     wait_until(add_sample, 600)
-    return set.intersection(*samples) if samples else set()
+    return set.intersection(*samples) if times and times[-1] - times[0] >= min_seconds else set()
 
 
 def is_absent_copy(finding, absent_copies):
@@ -181,7 +186,8 @@ def test_store_passes_generated_faults_while_it_rebalances(
         run.wait_for_status(has_enough_writes)
         with ThreadPoolExecutor() as executor:
             executor.submit(run_command, "finish", run.directory)
-            absent_copies = watch_absent_copies(run) if store_name == "gluster" else set()
+            # Of the heal window of 40 s. The status shows a phase up to a second late.
+            absent_copies = watch_absent_copies(run, 38) if store_name == "gluster" else set()
         verdict = check_findings_against_disks(run, moves_data=True, absent_copies=absent_copies)
     assert verdict["verdict"] == "pass" or store_name == "gluster"
     assert list_generated_actions(verdict) == {"kill", "pause"}

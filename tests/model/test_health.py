@@ -94,6 +94,9 @@ def test_stall_total_of_four_machines_whose_ranking_changes():
         health.apply_event(create_stall(machine, begin, end))
         totals.append(health.get_stall_seconds())
     assert totals == [4, 7, 9, 9, 6 + 4 + 3]
+    for machine in 1, 2, 4:  # simultaneous stalls count once
+        health.apply_event(create_stall(machine, 50, 60))
+    assert health.get_stall_seconds() == 4 + 3 + 2 + 5 + 10  # machine 3 was ranked during its stall
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="machines are ranked by their totals")
