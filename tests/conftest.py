@@ -1,17 +1,19 @@
 import inspect
 import os
+from pathlib import Path
 
 import pytest
 import uvloop
 
-SLOW_DIRECTORIES = ("end_to_end", "independent")
+SLOW_DIRECTORIES = [Path(__file__).parent / name for name in ("end_to_end", "independent")]
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
     """A test that can skip needs root or a server, so it is not among the quick tests."""
     for item in items:
-        if item.path.parent.name in SLOW_DIRECTORIES or item.get_closest_marker("skipif"):
+        is_in_slow_directory = any(map(item.path.is_relative_to, SLOW_DIRECTORIES))
+        if is_in_slow_directory or item.get_closest_marker("skipif"):
             item.add_marker("slow")
 
 

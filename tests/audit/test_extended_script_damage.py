@@ -8,7 +8,7 @@ from stamphunt.audit.files.inspection import FileExtent, ScriptInspection
 from stamphunt.audit.files.recheck import ScriptRecheckQueue, _Suspect, _WrongCopy
 from stamphunt.judge.files.rule import FileViolation, ViolationKind
 from stamphunt.model.scripted_files import FileLocation
-from tests.independent.test_waivers_with_partial_evidence import KILL, create_script_finding
+from tests.independent.waivers.test_waivers_with_partial_evidence import KILL, create_script_finding
 
 EXTENT = FileExtent("a", 0)
 LOCATION = FileLocation(servers=(0,), version=1)

@@ -6,7 +6,7 @@ import pytest
 from msgspec import structs
 
 from stamphunt.findings.collector import FindingCollector
-from tests.independent.test_waivers_with_partial_evidence import (
+from tests.independent.waivers.test_waivers_with_partial_evidence import (
     KILL,
     create_collector,
     create_script_finding,

@@ -11,7 +11,7 @@ from stamphunt.targets.cephfs.objects import ObjectReader
 from stamphunt.targets.cephfs.target import locate_object
 from stamphunt.targets.protocol import ReplicaUnavailableError, allocate_buffer
 from stamphunt.targets.store_queries import run_program
-from tests.independent.test_gluster_absent_files import run_scenario
+from tests.independent.real_stores.test_gluster_absent_files import run_scenario
 from tests.support.real_stores import STORE_DIRECTORY, call_store, enter_store
 
 

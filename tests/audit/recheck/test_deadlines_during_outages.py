@@ -11,13 +11,13 @@ from stamphunt.model.content import PREFILL_STAMP
 from stamphunt.model.placement import UNKNOWN_EXTENT
 from tests.audit.recheck.test_unread_deadlines import PrefilledCase, assert_failed
 from tests.coordinator.test_simulated_known_limits import mark_open_defect, run_damaging_case
-from tests.independent.test_returning_copies import (
+from tests.independent.heal.test_returning_copies import (
     delay_confirmations,
     replace_moves,
     return_copy_with_same_version,
     run_with_moves,
 )
-from tests.independent.test_temporary_replica_states import limit_damage_duration
+from tests.independent.heal.test_temporary_replica_states import limit_damage_duration
 from tests.support.simulation.whole_run.adapter import SimulatedChunkTarget, SimulatedTarget
 from tests.support.simulation.whole_run.cases import (
     DATA_SERVERS,

@@ -5,7 +5,10 @@ from functools import partial
 import pytest
 
 from tests.coordinator.test_simulated_known_limits import mark_open_defect, run_damaging_case
-from tests.independent.test_temporary_replica_states import SparseLoadCase, limit_damage_duration
+from tests.independent.heal.test_temporary_replica_states import (
+    SparseLoadCase,
+    limit_damage_duration,
+)
 from tests.support.simulation.whole_run.cases import (
     DATA_SERVERS,
     HEAL_WINDOW,

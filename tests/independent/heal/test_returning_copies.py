@@ -1,0 +1,106 @@
+"""A copy of a correct store moves away and back during an outage, in a run on virtual time."""
+
+import asyncio
+from functools import partial
+
+import pytest
+
+from stamphunt.audit.scheduler.comparator import Comparator
+from tests.independent.heal.test_temporary_replica_states import SparseLoadCase
+from tests.support.simulation.whole_run.cases import (
+    DATA_SERVERS,
+    HEAL_WINDOW,
+    StoreBehavior,
+    TimedFault,
+)
+from tests.support.simulation.whole_run.pool import run_cases
+from tests.support.simulation.whole_run.store import SimulatedStore
+from tests.support.simulation.whole_run.trees import NameTree
+
+pytestmark = pytest.mark.slow
+
+MOVE_SECONDS = 3.0
+
+
+def run_with_moves(variant, behavior, outage_seconds=0.0, faults=()):
+    """`variant` replaces `move_groups`, which a placement outage of any length calls once."""
+    outage = TimedFault("load", MOVE_SECONDS, "placement_outage", seconds=outage_seconds)
+    case = SparseLoadCase(
+        0, behavior, load_seconds=10.0, has_files=False, timed_faults=(*faults, outage)
+    )
+    (result,) = run_cases([case], variant)
+    if result.report.outcome == "error":
+        pytest.fail(f"{result.report=}")
+    return result.report
+
+
+def replace_moves(move_group):
+    def move_groups(store, *_):
+        for group in store.groups.values():
+            move_group(store, group)
+
+    SimulatedStore.move_groups = move_groups
+    SimulatedStore.serve_tree = lambda _, group: group.expected
+
+
+def return_empty_copy(store, group):
+    """The copy returns with a new version, and has its data within a heal window after that."""
+    server, other_server = min(group.copies), min(set(DATA_SERVERS) - group.copies.keys())
+
+    def return_copy():
+        store._set_copy(group, other_server, None)
+        store._set_copy(group, server, NameTree())
+        store.call_later(0.9 * HEAL_WINDOW, fill_copy)
+
+    def fill_copy():
+        group.backlogs.pop(server, None)
+        group.copies[server] = group.expected
+
+    store._set_copy(group, other_server, group.expected)
+    store._set_copy(group, server, None)
+    store.call_later(0.6 * HEAL_WINDOW, return_copy)
+
+
+def return_copy_with_same_version(store, group):
+    """Both moves are atomic. As on MooseFS, they do not change the version."""
+
+    def move_copy(source, destination):
+        group.copies[destination] = group.copies.pop(source)
+
+    server, other_server = min(group.copies), min(set(DATA_SERVERS) - group.copies.keys())
+    group.past_servers.add(other_server)
+    move_copy(server, other_server)
+    store.call_later(3 * HEAL_WINDOW, move_copy, other_server, server)
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_copy_that_returns_during_a_pause_of_the_coordinator_has_a_heal_window(is_paused):
+    pause = TimedFault("load", MOVE_SECONDS - 0.05, "pause", "coordinator-0", seconds=3.0)
+    behavior = StoreBehavior("chunks", lag_seconds=0.8 * HEAL_WINDOW)
+    variant = partial(replace_moves, return_empty_copy)
+    report = run_with_moves(variant, behavior, faults=[pause] * is_paused)
+    assert report.outcome == "pass", report
+
+
+@pytest.mark.parametrize("outage_seconds", [0.0, 4.0])
+def test_copy_that_returns_during_a_placement_outage_is_no_finding(outage_seconds):
+    variant = partial(replace_moves, return_copy_with_same_version)
+    report = run_with_moves(variant, StoreBehavior("chunks"), outage_seconds)
+    assert report.outcome == "pass", report
+
+
+def delay_confirmations():
+    """As after a slow comparison, the first query after the read follows the outage."""
+    replace_moves(return_copy_with_same_version)
+    report_replicas = Comparator._report_replicas
+
+    async def report_later(comparator, extent_map, found, is_wrong, *arguments):
+        await asyncio.sleep(4.0 * bool(is_wrong.any()))
+        return await report_replicas(comparator, extent_map, found, is_wrong, *arguments)
+
+    Comparator._report_replicas = report_later
+
+
+def test_comparison_that_outlasts_a_placement_outage_allows_for_a_returning_copy():
+    report = run_with_moves(delay_confirmations, StoreBehavior("chunks"), 4.0)
+    assert report.outcome == "pass", report
