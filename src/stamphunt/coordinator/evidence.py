@@ -23,6 +23,7 @@ from stamphunt.model.evidence import (
     ProbeEvidence,
     RunEvidence,
 )
+from stamphunt.model.obligations import AccountName, ObligationAccount, Obligations
 from stamphunt.runtime.exemptions import ExemptionCounter
 
 
@@ -35,6 +36,7 @@ class EvidenceCollector:
         self._history: HistoryEvidence | None = None
         self._audit: AuditEvidence | None = None
         self._probes: ProbeEvidence | None = None
+        self._obligations: Obligations = {}
         self.exemptions: dict[UncheckedReason, int] = {}
 
     def record_audit(self) -> None:
@@ -79,6 +81,10 @@ class EvidenceCollector:
             ),
         )
 
+    def record_obligations(self, name: AccountName, account: ObligationAccount) -> None:
+        """`account` replaces an earlier one with that `name`."""
+        self._obligations[name] = account
+
     def record_probes(self, probes: ProbeEvidence) -> None:
         self._probes = probes
 
@@ -119,6 +125,7 @@ class EvidenceCollector:
             probes=self._probes,
             audit=self._get_audit_evidence(),
             files=components.files.final_evidence,
+            obligations=dict(self._obligations),
         )
 
     def build_fault_evidence(self) -> FaultEvidence | None:

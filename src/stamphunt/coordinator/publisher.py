@@ -261,6 +261,7 @@ class Publisher:
             counts=compute_counts(shards, audit, effective_count * self._evidence.can_pass()),
             accounting=evidence.sum_accounting(),
             accounting_during_faults=evidence.sum_accounting(during_faults=True),
+            obligations=evidence.obligations,
             exemptions=self._evidence.exemptions,
             timings=timings,
             coverage=compute_coverage(shards, audit, effective_count),

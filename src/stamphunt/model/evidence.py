@@ -9,6 +9,7 @@ from msgspec import Struct, field
 
 from stamphunt.model.accounting import Accounting
 from stamphunt.model.findings import FindingGroup
+from stamphunt.model.obligations import Obligations
 from stamphunt.model.run import FORMAT_VERSION
 from stamphunt.model.scripted_files import FileEvidence
 from stamphunt.model.verdict import RunPhase
@@ -135,6 +136,7 @@ class RunEvidence(Struct, kw_only=True):
     probes: ProbeEvidence | None = None
     audit: AuditEvidence | None = None
     files: FileEvidence | None = None  # present once the scripted files are judged and audited
+    obligations: Obligations = {}
 
     def sum_accounting(self, during_faults: bool = False) -> Accounting:
         """Add up the accounts of the blocks and of the scripted files."""

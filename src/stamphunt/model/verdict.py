@@ -9,6 +9,7 @@ from stamphunt.model.fault_coverage import FaultCoverage
 from stamphunt.model.fault_event import WallClockAnchor
 from stamphunt.model.findings import FindingGroup
 from stamphunt.model.heal_times import HealTimes
+from stamphunt.model.obligations import Obligations
 from stamphunt.model.run import FORMAT_VERSION
 from stamphunt.model.scenario import Waiver
 from stamphunt.model.timeline import FaultEvent
@@ -102,6 +103,7 @@ class Verdict(Struct, kw_only=True):
     counts: Counts = field(default_factory=Counts)
     accounting: Accounting = field(default_factory=Accounting)  # zero until the last is judged
     accounting_during_faults: Accounting = field(default_factory=Accounting)
+    obligations: Obligations = {}
     exemptions: dict[UncheckedReason, int] = {}  # of other evidence; only in the final verdict
     timings: Timings = field(default_factory=Timings)
     coverage: Coverage = field(default_factory=Coverage)
