@@ -80,12 +80,15 @@ class RecordKind(IntEnum):
 
     NUMBER_GAP = 25  # only from the ordering stage: outcomes of a writer are missing from the log
 
+    MESSAGE = 26  # `content` is the type of its payload; see model/messages.py
 
-# `address` of these is a reference time that was read before their append, or 0 in format 1.
+
+# `address` of these is a reference time that was read before their append, or 0.
 REFERENCE_TIME_KINDS = (
     RecordKind.WRITER_CLOSED.value,
     RecordKind.WRITER_FENCED.value,
     RecordKind.GENERATION.value,
+    RecordKind.MESSAGE.value,
 )
 
 
@@ -108,6 +111,10 @@ def make_control_record(kind: RecordKind, address: int = 0, content: int = 0) ->
     return np.array([(address, content, 0, 0, 0, kind, 0)], RECORD_DTYPE)
 
 
+def count_payload_records(byte_count: int) -> int:
+    return 1 - (-byte_count // PAYLOAD_BYTES_PER_RECORD)
+
+
 def encode_payload(data: bytes) -> RecordArray:
     """Return the PAYLOAD records for `data`."""
     padding = bytes(-len(data) % PAYLOAD_BYTES_PER_RECORD)
@@ -123,6 +130,5 @@ def encode_payload(data: bytes) -> RecordArray:
 def decode_payload(records: RecordArray, owner_index: int) -> bytes:
     """Return the payload that follows `records[owner_index]`."""
     length = int(records["address"][owner_index + 1])
-    start = owner_index + 2
-    body = records[start : start - (-length // PAYLOAD_BYTES_PER_RECORD)]
+    body = records[owner_index + 2 : owner_index + 1 + count_payload_records(length)]
     return np.column_stack((body["address"], body["content"])).tobytes()[:length]

@@ -25,7 +25,8 @@ from stamphunt.model.roles import Role
 from stamphunt.model.scenario import Contract, Scenario
 
 FORMAT_VERSION = 1
-HISTORY_FORMAT_VERSION = 2  # of a saved shard; version 2 orders operations by measured times
+# Of a saved shard. Version 2 orders operations by measured times, and version 3 has messages.
+HISTORY_FORMAT_VERSION = 3
 COORDINATOR = ProcessKind.COORDINATOR.get_name(0)
 METADATA_PROCESS = ProcessKind.METADATA.get_name(0)  # serves the SQLite store of a local run
 

@@ -286,7 +286,7 @@ def ingest_records(
         elif kind == RecordKind.WATERMARK.value:
             _apply_watermark(state, log.watermarks[index], log_position + index)
             is_dropped = log.watermarks[index]["is_last"] != 0
-        elif kind <= RecordKind.PAYLOAD.value:
+        elif kind <= RecordKind.PAYLOAD.value or kind == RecordKind.MESSAGE.value:
             _apply_untimed(state, log.records[index : index + length], log_position + index)
         if is_dropped:
             state.hosts[_get_host(log, index)]["is_active"] = False

@@ -17,6 +17,7 @@ from stamphunt.judge.ordering.stage_state import OVERWRITTEN_KIND
 from stamphunt.judge.protocol import OrderingStatus
 from stamphunt.judge.results import Event, JudgeCounts, Note
 from stamphunt.model.arrays import Int64Array, RecordArray
+from stamphunt.model.messages import Message, count_message_records, decode_message
 from stamphunt.model.records import FLAG_HAS_PAYLOAD, RecordKind
 
 # A violation costs as much as hundreds of legal blocks, so the size of a slice follows the time
@@ -29,6 +30,10 @@ _STALE_REPEAT_NANOSECONDS = 5_000_000
 
 # More records, events and operations are ordered on a thread, so that pings get their replies.
 _MAX_INLINE_ROW_COUNT = 1 << 15
+
+# Gets each message in log order, between the operations before and after its position. It may
+# query the judge, and its state belongs into the same checkpoints. It returns the shard's events.
+MessageConsumer = Callable[[Message], list[Event]]
 
 
 class _StageSnapshot(NamedTuple):
@@ -54,6 +59,7 @@ class OrderedJudge:
         self.is_on_slow_path = False
         self.partly_replayed_count = 0  # of late outcomes; the caller resets it
         self.last_records: OrderedRecords | None = None  # of the last `apply_records`
+        self.message_consumers: list[MessageConsumer] = []
         self._snapshot: _StageSnapshot | None = None  # while a thread changes the stage
         self._create_reader = create_reader
         self._slice_seconds = slice_seconds
@@ -86,7 +92,7 @@ class OrderedJudge:
         """
         ordered = self.last_records = await self._order_records(records)
         kinds = ordered.records["kind"]
-        is_stop = kinds == RecordKind.NUMBER_GAP.value
+        is_stop = (kinds == RecordKind.NUMBER_GAP.value) | (kinds == RecordKind.MESSAGE.value)
         if self.stage.has_late_outcomes:
             is_stop |= kinds == RecordKind.GENERATION.value
         totals = np.cumsum(ordered.records["count"], dtype=np.int64)
@@ -97,7 +103,12 @@ class OrderedJudge:
                 end = min(int(totals.searchsorted(limit, "right")), stop)
                 yield self._apply_slice(ordered.select_range(start, end))
                 start = end
-            if stop < len(kinds):
+            if stop < len(kinds) and kinds[stop] == RecordKind.MESSAGE.value:
+                position, log_position = ordered.positions[stop], ordered.log_positions[stop]
+                message = decode_message(ordered.records[stop:], int(position), int(log_position))
+                yield self._apply_message(message)
+                start = stop + count_message_records(message)
+            elif stop < len(kinds):
                 yield await self._handle_stop(ordered.select_range(stop, stop + 1))
                 start = stop + 1
         self.judge.advance_position(self.stage.position)
@@ -129,6 +140,12 @@ class OrderedJudge:
         is_slow = time.monotonic() - started_at > self._slice_seconds
         size = self._slice_blocks // 2 if is_slow else self._slice_blocks * 5 // 4
         self._slice_blocks = min(max(size, _MIN_SLICE_BLOCKS), self._max_slice_blocks)
+        return events
+
+    def _apply_message(self, message: Message) -> list[Event]:
+        self.judge.advance_position(message.position)
+        events = [event for consume in self.message_consumers for event in consume(message)]
+        self.judge.advance_position(message.position + count_message_records(message))
         return events
 
     async def _handle_stop(self, stop: OrderedRecords) -> list[Event]:

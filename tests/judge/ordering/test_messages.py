@@ -1,0 +1,76 @@
+"""Messages pass through the ordering stage, and change nothing for the operations around them."""
+
+import pytest
+
+from stamphunt.archive.export import ShardExporter
+from stamphunt.findings.pair_set import PairSet
+from stamphunt.judge.operation_index.operations import OperationFinder
+from stamphunt.model.findings import FindingKind
+from stamphunt.model.messages import MessageType, encode_message
+from tests.support.ordering_logs import LAYOUT, LogJudge, ScriptedLog, get_reference_time
+
+VALUES = ["before", "x" * 5000, "after"]
+
+
+def create_log(values):
+    """Return a log with two writes and a stale read, each before a value, and the stamps."""
+    log, stamps, remaining = ScriptedLog(), [], list(values)
+    for seconds in (1.0, 2.0, 3.0):
+        if seconds < 3:
+            stamps.append(log.hosts[0].add_write(5, seconds - 0.5, seconds - 0.4))
+        else:
+            log.hosts[1].add_read(5, stamps[0], 2.5, 2.6)
+        log.ship_records(seconds)
+        if remaining:
+            log.appends.append(encode_message(MessageType.FAULT_UPDATE, remaining.pop(0)))
+    return log.finish_log(4.0), stamps
+
+
+def record_messages(judge, received):
+    def consume_message(message):
+        received.append((message.decode_value(str), judge.get_legal_stamps(5), *message[2:]))
+        return []
+
+    judge.ordered.message_consumers.append(consume_message)
+
+
+@pytest.mark.parametrize("chunk_length", [1, 7, 100])
+async def test_messages_arrive_in_order_whatever_the_chunks_and_checkpoints(tmp_path, chunk_length):
+    records, stamps = create_log(VALUES)
+    whole, expected = LogJudge(records, tmp_path / "whole"), []
+    record_messages(whole, expected)
+    await whole.apply_records()
+    assert [item[0] for item in expected] == VALUES
+    assert [item[1] for item in expected[:2]] == [stamps[:1], stamps[1:]]
+    assert [item.kind for item in whole.violations] == [FindingKind.LOST_WRITE]
+
+    divided, received = LogJudge(records, tmp_path / "divided"), []
+    while divided.ordered.stage.log_position < len(records):
+        record_messages(divided, received)
+        await divided.apply_records(chunk_length)
+        divided.restore_checkpoint()
+    assert received == expected
+
+
+async def test_message_with_a_reference_time_follows_calls_that_are_journaled_later(tmp_path):
+    log = ScriptedLog()
+    stamp = log.hosts[0].add_write(5, 0.1, 0.2)
+    log.appends.append(encode_message(MessageType.FAULT_UPDATE, "read", get_reference_time(0.3)))
+    judge, received = LogJudge(log.finish_log(1.0), tmp_path), []
+    record_messages(judge, received)
+    await judge.apply_records()
+    assert [item[:2] for item in received] == [("read", [stamp])]
+
+
+async def test_export_and_explain_skip_messages(tmp_path):
+    results = []
+    for values in (VALUES, []):
+        records, stamps = create_log(values)
+        judge = LogJudge(records, tmp_path / str(len(values)))
+        finder = OperationFinder(judge.create_reader(len(records)))
+        operations = await finder.find_evidence(5, stamps, len(records))
+        text = b"".join(ShardExporter(LAYOUT, PairSet()).format_records(records))
+        results.append((text, [item.timing for item in operations]))
+    assert results[0] == results[1]
+    assert results[0][0].count(b"\n") == 6
+    assert len(results[0][1]) == 3
