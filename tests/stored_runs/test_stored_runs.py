@@ -13,7 +13,12 @@ from tests.support.runs import run_command
 
 @pytest.mark.parametrize(
     ("name", "finding_count", "read_count"),
-    [("format-1", 15, 301), ("checkpoint-2", 16, 414), ("history-2", 53, 390)],
+    [
+        ("format-1", 15, 301),
+        ("checkpoint-2", 16, 414),
+        ("history-2", 53, 390),
+        ("scripts-2", 52, 383),
+    ],
 )
 def test_stored_run_opens_whole(name, finding_count, read_count, tmp_path):
     directory = shutil.copytree(Path(__file__).parent / name, tmp_path / "run")
