@@ -220,7 +220,7 @@ def test_interrupted_fallocate_is_repeated(monkeypatch):
         ctypes.set_errno(results.pop(0))
         return -1
 
-    monkeypatch.setattr("stamphunt.runtime.disk._fallocate", fail_call)
+    monkeypatch.setattr("stamphunt.runtime.libc._LIBC.fallocate", fail_call)
     with pytest.raises(OSError) as error:
         punch_hole(0, 0, 4096)
     assert error.value.errno == errno.ENOSPC

@@ -16,6 +16,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from stamphunt.faults.protocol import FaultError
+from stamphunt.runtime.libc import open_process_descriptor
 
 logger = logging.getLogger(__name__)
 
@@ -104,7 +105,7 @@ class _CommandOutput:
         assert process.stdout is not None
         self._process = process
         self._pipe = process.stdout
-        self._process_descriptor = os.pidfd_open(process.pid)
+        self._process_descriptor = open_process_descriptor(process.pid)
         self._selector = selectors.PollSelector()
         for source in (self._pipe, self._process_descriptor):
             self._selector.register(source, selectors.EVENT_READ)

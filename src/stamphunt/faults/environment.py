@@ -12,6 +12,7 @@ from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.roles import ROLES
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import Scenario
+from stamphunt.runtime.libc import call_libc
 from stamphunt.targets.registry import list_store_services
 
 _CLONE_NEWNS = 0x00020000
@@ -32,10 +33,10 @@ def enter_fault_namespaces(spec: RunSpec) -> None:
         return
     try:
         if any(has_real_disk(spec, role, has_services=True) for role in ROLES):
-            _call_libc("unshare", _CLONE_NEWNS)
-            _call_libc("mount", None, b"/", None, ctypes.c_ulong(_MS_REC | _MS_SLAVE), None)
+            call_libc("unshare", _CLONE_NEWNS)
+            call_libc("mount", None, b"/", None, ctypes.c_ulong(_MS_REC | _MS_SLAVE), None)
         if _needs_private_network(spec.scenario):
-            _call_libc("unshare", _CLONE_NEWNET)
+            call_libc("unshare", _CLONE_NEWNET)
             with socket.socket() as control:
                 fcntl.ioctl(control, _SIOCSIFFLAGS, struct.pack("16sh22x", b"lo", _IFF_UP))
     except OSError as error:
@@ -50,7 +51,7 @@ def join_network_namespace(pid: int) -> None:
     try:
         if not os.path.samefile(path, "/proc/thread-self/ns/net"):
             with open(path, "rb") as namespace:
-                _call_libc("setns", namespace.fileno(), _CLONE_NEWNET)
+                call_libc("setns", namespace.fileno(), _CLONE_NEWNET)
     except OSError as error:
         raise ConfigurationError(
             f"cannot enter the network namespace of the run's process {pid}: {error.strerror}"
@@ -63,9 +64,3 @@ def _needs_private_network(scenario: Scenario) -> bool:
     generator = scenario.fault_generator
     is_generated = generator is not None and "partition" in (generator.actions or ["partition"])
     return is_generated and can_isolate_network()
-
-
-def _call_libc(name: str, *arguments: object) -> None:
-    if getattr(ctypes.CDLL(None, use_errno=True), name)(*arguments) != 0:
-        number = ctypes.get_errno()
-        raise OSError(number, f"{name}: {os.strerror(number)}")

@@ -24,6 +24,7 @@ from contextlib import AbstractContextManager, closing, nullcontext, suppress
 from functools import cached_property
 from pathlib import Path
 
+from stamphunt.runtime.libc import call_libc
 from stamphunt.runtime.undo_data import DataUndoLog, find_data
 from stamphunt.runtime.undo_names import NameAction, NameUndoLog
 
@@ -37,8 +38,6 @@ FALLOC_FL_KEEP_SIZE = 0x01
 _DELAY_POLL_SECONDS = 0.05
 _MAX_CONCURRENT_SYNCS = 64
 _PUNCH_HOLE = 0x03  # fallocate(2): FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
-_fallocate = ctypes.CDLL(None, use_errno=True).fallocate
-_fallocate.argtypes = ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64
 
 
 def punch_hole(descriptor: int, offset: int, length: int) -> None:
@@ -48,9 +47,7 @@ def punch_hole(descriptor: int, offset: int, length: int) -> None:
 
 def call_fallocate(descriptor: int, mode: int, offset: int, length: int) -> None:
     """Unlike `os.posix_fallocate`, it never emulates the system call with writes."""
-    while _fallocate(descriptor, mode, offset, length):
-        if (number := ctypes.get_errno()) != errno.EINTR:
-            raise OSError(number, os.strerror(number))
+    call_libc("fallocate", descriptor, mode, ctypes.c_int64(offset), ctypes.c_int64(length))
 
 
 class File:

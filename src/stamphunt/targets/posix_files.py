@@ -8,6 +8,7 @@ from pathlib import Path
 
 from stamphunt.runtime.call_pool import CallPool
 from stamphunt.runtime.disk import FALLOC_FL_KEEP_SIZE, call_fallocate, punch_hole, sync_directory
+from stamphunt.runtime.libc import copy_file_range
 from stamphunt.targets.mount_point import MountPoint
 from stamphunt.targets.protocol import PAGE_SIZE, allocate_buffer
 
@@ -165,7 +166,7 @@ class PosixFile:
 def _copy_range(source: int, source_offset: int, target: int, offset: int, length: int) -> None:
     while length:
         try:
-            count = os.copy_file_range(source, target, length, source_offset, offset)
+            count = copy_file_range(source, source_offset, target, offset, length)
         except OSError as error:
             if error.errno in (errno.ENOSYS, errno.EXDEV):
                 raise OSError(errno.EOPNOTSUPP, error.strerror) from error

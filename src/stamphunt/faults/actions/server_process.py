@@ -24,6 +24,7 @@ from stamphunt.faults.links.sockets import (
 )
 from stamphunt.faults.protocol import FaultError
 from stamphunt.model.run import Endpoint
+from stamphunt.runtime.libc import open_process_descriptor
 
 _POLL_INTERVAL_SECONDS = 0.02
 _RESTART_DELAY_SECONDS = 0.5
@@ -237,7 +238,7 @@ def find_processes(arguments: list[str], directory: Path = Path()) -> list[psuti
 
 def wait_for_exit(pid: int, timeout_seconds: float) -> bool:
     try:
-        descriptor = os.pidfd_open(pid)
+        descriptor = open_process_descriptor(pid)
     except ProcessLookupError:
         return True
     try:
