@@ -138,6 +138,16 @@ async def test_etcd_survives_its_leader_and_answers_nothing_without_quorum(tmp_p
 
 
 @requires_etcd
+async def test_requests_add_no_warning_to_the_log_of_etcd(tmp_path):
+    async with open_etcd(tmp_path) as (store, _):
+        await store.put("key", b"value")
+        assert (await store.get("key")).value == b"value"
+    log = "".join(path.read_text() for path in tmp_path.glob("etcd-*.log"))
+    assert "became leader" in log
+    assert "ignoring common name" not in log
+
+
+@requires_etcd
 async def test_etcd_refuses_the_credentials_of_another_cluster(tmp_path):
     async with open_etcd(tmp_path) as (_, etcd):
         other = tmp_path / "other"

@@ -265,6 +265,8 @@ def _create_client(url: str, tls_directory: Path | None) -> Etcd3Client:
         api_path="/v3/",
     )
     client.session.trust_env = False  # proxy and CA variables must not redirect cluster traffic
+    # With client certificates, etcd logs a warning for each gateway request that has this header.
+    del client.session.headers["Accept"]
     if tls_directory is not None:
         client.session.verify = str(tls_directory / AUTHORITY_FILE)
         client.session.cert = str(tls_directory / CERTIFICATE_FILE), str(tls_directory / KEY_FILE)
