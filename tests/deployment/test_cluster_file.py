@@ -29,6 +29,13 @@ def test_nodes_are_assigned_to_machines_with_distinct_ports(tmp_path):
     ("overrides", "expected_message"),
     [
         ({"etcd": ["http://m0:2379"]}, "must be an https:// URL"),
+        ({"etcd": ["https://m0:2379,https://m1:2379"]}, "its own string"),
+        ({"etcd": ["https://m0:237900"]}, "Port out of range"),
+        ({"etcd": ["https://m0:0"]}, "from 1 to 65535"),
+        ({"etcd": ["https://[::1:2379"]}, "Invalid IPv6 URL"),
+        ({"etcd": ["https://m0..example:2379"]}, "no ASCII host name"),
+        ({"etcd": ["https://mü:2379"]}, "no ASCII host name"),
+        ({"machines": [{"name": f"m{index}"} for index in range(10_001)]}, "length <= 10000"),
         ({"machines": MACHINES + MACHINES[:1]}, "'m0' is invalid or not unique"),
         ({"machines": [{"name": "-oProxyCommand=x"}]}, "invalid or not unique"),
         ({"machines": MACHINES[:2]}, "needs as many machines"),

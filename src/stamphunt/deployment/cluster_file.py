@@ -1,5 +1,7 @@
 """The cluster file: the machines of a cluster, and how they reach each other."""
 
+import re
+from collections import Counter
 from pathlib import Path
 from typing import Annotated, Literal
 from urllib.parse import urlsplit
@@ -8,11 +10,12 @@ from msgspec import Meta, structs
 
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.scenario import Section
-from stamphunt.model.toml_file import load_toml
+from stamphunt.model.toml_file import format_value, load_toml
 from stamphunt.transport.credentials import TOKEN_FILE, Credentials
 from stamphunt.transport.network import is_loopback
 
 COORDINATOR_MACHINE = "coordinator"
+_HOST_PATTERN = re.compile(r"[\w:-]{1,63}(\.[\w:-]{1,63})*\.?", re.ASCII)
 
 Port = Annotated[int, Meta(ge=1024, le=65000)]
 
@@ -35,7 +38,7 @@ class CoordinatorMachine(Section, frozen=True, kw_only=True):
 class Cluster(Section, frozen=True, kw_only=True):
     etcd: Annotated[list[str], Meta(min_length=1)]
     coordinator: CoordinatorMachine
-    machines: Annotated[list[Machine], Meta(min_length=1)]
+    machines: Annotated[list[Machine], Meta(min_length=1, max_length=10_000)]
     name: Annotated[str, Meta(pattern=r"^[\w.-]+$")] = "default"
     credentials: str = "credentials"  # relative paths start at the cluster file
     data_directory: str = "data"
@@ -63,23 +66,36 @@ class Cluster(Section, frozen=True, kw_only=True):
 
 def load_cluster(path: Path) -> Cluster:
     cluster: Cluster = load_toml(path, Cluster)
-    names = [machine.name for machine in cluster.get_machines()]
-    for name in names:
-        if names.count(name) > 1 or "/" in name or name.startswith((".", "-")) or not name:
+    for name, count in Counter(machine.name for machine in cluster.get_machines()).items():
+        if count > 1 or "/" in name or name.startswith((".", "-")) or not name:
             raise ConfigurationError(f"{path}: machines.name = {name!r} is invalid or not unique")
     for url in cluster.etcd:
-        parts = urlsplit(url)
-        is_local = parts.scheme == "http" and is_loopback(parts.hostname or "")
-        if not is_local and not (parts.scheme == "https" and parts.hostname):
-            raise ConfigurationError(
-                f"{path}: etcd = {url!r} must be an https:// URL, or http:// on a loopback address"
-            )
+        try:
+            _check_etcd_url(url)
+        except ValueError as error:
+            raise ConfigurationError(f"{path}: etcd = {format_value(url)}: {error}") from error
     base = path.absolute().parent
     return structs.replace(
         cluster,
         credentials=str(base / cluster.credentials),
         data_directory=str(base / cluster.data_directory),
     )
+
+
+def _check_etcd_url(url: str) -> None:
+    """Raise ValueError unless `url` is one scheme, host and optional port."""
+    if "," in url:
+        raise ValueError("give each member's URL as its own string in the list")
+    parts = urlsplit(url)
+    host = parts.hostname or ""
+    if not (parts.scheme == "https" and host) and not (
+        parts.scheme == "http" and is_loopback(host)
+    ):
+        raise ValueError("it must be an https:// URL, or http:// on a loopback address")
+    if parts.port == 0:  # reading `port` raises for every other invalid value
+        raise ValueError("the port must be from 1 to 65535")
+    if not _HOST_PATTERN.fullmatch(host):
+        raise ValueError(f"{host=} is no ASCII host name or IP address")
 
 
 def generate_credentials(cluster_file: Path) -> Path:

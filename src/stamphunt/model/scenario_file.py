@@ -11,9 +11,13 @@ from msgspec import structs
 from stamphunt.model.randomize import ChoiceGroup, draw_choices, merge_tables
 from stamphunt.model.scenario import Scenario, TargetSettings
 from stamphunt.model.scenario_limits import validate_scenario
+from stamphunt.model.settings import check_range
 from stamphunt.model.toml_file import InvalidValueError, convert_table, prefix_errors, read_toml
 
 __all__ = ["convert_scenario", "describe_scenario", "load_scenario", "validate_scenario"]
+
+MAX_CHOICE_COUNT = 2_000
+MAX_CHOICE_TABLE_PRODUCT = 100_000
 
 # Returns the `options_type` of the adapter with this name, or raises ConfigurationError.
 OptionsTypeGetter = Callable[[str], type[Any]]
@@ -32,6 +36,7 @@ def load_scenario(
     with prefix_errors(path):
         table = read_toml(path)
         groups = convert_table(table.pop("randomize", []), list[ChoiceGroup], "randomize")
+        _check_choice_count(table, groups)
         # An invalid choice must not wait for the seed that draws it.
         for group_index, group in enumerate(groups):
             for index, choice in enumerate(group.choices):
@@ -65,6 +70,19 @@ def describe_scenario(scenario: Scenario) -> dict[str, Any]:
     table["target"] = {"adapter": scenario.target.adapter, **table["target"]["options"]}
     result: dict[str, Any] = _remove_unset(table)
     return result
+
+
+def _check_choice_count(table: dict[str, Any], groups: list[ChoiceGroup]) -> None:
+    """Bound the time for validation, which converts the whole scenario once per choice."""
+    choice_count = sum(len(group.choices) for group in groups)
+    check_range("the number of [[randomize]] choices", choice_count, 0, MAX_CHOICE_COUNT)
+    table_count = sum(len(value) for value in table.values() if isinstance(value, list))
+    check_range(
+        "the number of [[randomize]] choices times that of [[faults]] and [[waivers]]",
+        choice_count * table_count,
+        0,
+        MAX_CHOICE_TABLE_PRODUCT,
+    )
 
 
 def _convert_target(table: object, get_options_type: OptionsTypeGetter) -> TargetSettings:

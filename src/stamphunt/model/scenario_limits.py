@@ -3,7 +3,7 @@
 import math
 import re
 
-from msgspec import structs
+from msgspec import msgpack, structs
 
 from stamphunt.model.fault_settings import (
     MAX_DAMAGED_BYTES,
@@ -27,6 +27,7 @@ MAX_HOST_COUNT = 1_000
 MAX_NODE_COUNT = 100
 MAX_SHARD_COUNT = 1_024
 MAX_LIST_LENGTH = 1_000
+MAX_WAIVER_COUNT = 10_000
 
 
 def validate_scenario(scenario: Scenario, server_count: int | None = None) -> None:
@@ -50,7 +51,8 @@ def validate_scenario(scenario: Scenario, server_count: int | None = None) -> No
     ):
         check_range(key, seconds, 0, MAX_SECONDS, " s")
     check_range("contract.replica_count", scenario.contract.replica_count, 1, 16)
-    scopes = [structs.replace(waiver, reason="") for waiver in scenario.waivers]
+    check_range("the number of waivers", len(scenario.waivers), 0, MAX_WAIVER_COUNT)
+    scopes: set[bytes] = set()
     for index, waiver in enumerate(scenario.waivers):
         if not waiver.reason.strip():
             raise InvalidValueError(
@@ -62,8 +64,9 @@ def validate_scenario(scenario: Scenario, server_count: int | None = None) -> No
             key = f"waivers[{index}].pattern"
             raise InvalidValueError(key, waiver.pattern, str(error)) from error
         check_range(f"waivers[{index}].max_count", waiver.max_count, 1, math.inf)
-        if scopes[index] in scopes[:index]:
+        if (scope := msgpack.encode(structs.replace(waiver, reason=""))) in scopes:
             raise InvalidValueError(f"waivers[{index}].kind", waiver.kind, "is already waived")
+        scopes.add(scope)
 
 
 def _check_whole_blocks(key: str, size: int, block_size: int) -> None:

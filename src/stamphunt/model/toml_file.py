@@ -2,8 +2,10 @@
 
 import contextlib
 import difflib
+import functools
 import json
 import math
+import re
 import tomllib
 from collections.abc import Iterable, Iterator
 from enum import Enum
@@ -22,6 +24,9 @@ T = TypeVar("T")
 MAX_FILE_SIZE = 64 << 20  # the replay.toml of a long run has a table per fault
 _MAX_INTEGER = (1 << 63) - 1
 _MAX_SHOWN_LENGTH = 120
+_MAX_KEY_PARTS = 100  # tomllib needs quadratic time and memory for a dotted key
+_KEY_PART = r"""[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')[ \t]*+"""
+_OVERSIZED_KEY = re.compile(rf"(?m)(?:^|[\[{{,])(?:{_KEY_PART}\.){{{_MAX_KEY_PARTS}}}")
 _UNIT_PARSERS = {"size": parse_size, "duration": parse_duration}
 
 
@@ -64,7 +69,11 @@ def read_toml(path: Path) -> dict[str, Any]:
     if len(data) > MAX_FILE_SIZE:
         raise ConfigurationError(f"the file is larger than the limit of {MAX_FILE_SIZE} bytes")
     try:
-        return tomllib.loads(data.decode("utf-8-sig") + "\n")  # so that errors have a line
+        text = data.decode("utf-8-sig")
+        if key := _OVERSIZED_KEY.search(text):
+            line = text.count("\n", 0, key.start()) + 1
+            raise ValueError(f"line {line} has a key of more than {_MAX_KEY_PARTS} parts")
+        return tomllib.loads(text + "\n")  # so that errors have a line
     except UnicodeDecodeError as error:
         line = error.object.count(b"\n", 0, error.start) + 1
         raise ConfigurationError(
@@ -82,8 +91,7 @@ def convert_table(
     `other_keys` are valid keys that the caller has removed. They are only used as suggestions.
     """
     if other_keys and isinstance(table, dict) and issubclass(struct_type, Struct):
-        names = [field.encode_name for field in structs.fields(struct_type)]
-        _check_keys(table, [*other_keys, *names], f"{key}.")
+        _check_keys(table, [*other_keys, *_get_fields(struct_type)], f"{key}.")
     result: T = _convert_value(table, struct_type, key)
     return result
 
@@ -185,8 +193,13 @@ def _convert_name(name: str, annotation: Any, key: str, value: object) -> Any:
         raise InvalidValueError(f"{key}.{name}", value, f"unknown key; {error.problem}") from error
 
 
+@functools.cache
+def _get_fields(struct_type: type[Struct]) -> dict[str, structs.FieldInfo]:
+    return {field.encode_name: field for field in structs.fields(struct_type)}
+
+
 def _resolve_struct(table: dict[str, Any], struct_type: type[Struct], key: str) -> dict[str, Any]:
-    fields = {field.encode_name: field for field in structs.fields(struct_type)}
+    fields = _get_fields(struct_type)
     prefix = f"{key}." if key else ""
     _check_keys(table, list(fields), prefix)
     for name, field in fields.items():
