@@ -34,6 +34,16 @@ def identify_bytes(layout: Layout, address: int, data: bytes) -> int:
     return int(contents[0])
 
 
+def has_invalid_block(layout: Layout, base_address: int, offset: int, data: bytes) -> bool:
+    """Return whether `data`, at `offset` bytes after `base_address`, has a negative content ID."""
+    size = layout.block_size
+    return any(
+        identify_bytes(layout, base_address + (offset + start) // size, data[start : start + size])
+        < 0
+        for start in range(0, len(data) - size + 1, size)
+    )
+
+
 def _identify_payload_words(
     layout: Layout, address: int, data: bytes, stamps: Iterable[int]
 ) -> Int64Array:

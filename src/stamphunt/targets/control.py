@@ -7,6 +7,7 @@ import logging
 import secrets
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import TypeVar
 
 from stamphunt.model.content import MISSING, UNREADABLE, encode_file_size
@@ -17,6 +18,7 @@ from stamphunt.model.placement import Placement
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.stored_attributes import StoredAttributes
 from stamphunt.runtime.context import NodeContext
+from stamphunt.stamp.blocks import has_invalid_block
 from stamphunt.targets import control_protocol as protocol
 from stamphunt.targets.block_call import call_block, select_read_bytes
 from stamphunt.targets.control_protocol import (
@@ -273,7 +275,9 @@ def _read_replica(context: NodeContext, target: Target, probe: ReplicaProbe) -> 
         with contextlib.closing(open_copy(reader, layout.get_path(file_index), probe.key)) as file:
             count = file.read_into(offset - start, buffer)
             if probe.key:
-                attributes = read_stored_attributes(reader, probe.key, is_first=not block)
+                extent_address = probe.address - block % probe.extent_blocks
+                is_corrupt = partial(has_invalid_block, layout, extent_address)
+                attributes = read_stored_attributes(reader, probe.key, not block, is_corrupt)
             elif not block:  # a short file may only lack the parts of other servers
                 attributes = StoredAttributes(max(file.get_size(), layout.file_size))
     except (OSError, ReplicaUnavailableError) as error:

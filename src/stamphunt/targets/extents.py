@@ -1,9 +1,9 @@
 """The adapter protocol for stores that place and move each extent by itself."""
 
 from abc import abstractmethod
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import cached_property
-from typing import Protocol, cast, runtime_checkable
+from typing import NamedTuple, Protocol, cast, runtime_checkable
 
 from stamphunt.model.placement import ExtentId, ExtentLocation, ExtentState, Placement
 from stamphunt.model.scripted_files import FileLocation
@@ -69,9 +69,37 @@ class ExtentValidator(Protocol):
         """Return the cause, which completes "the file has", or "" for a valid or absent copy."""
 
 
-def read_stored_attributes(reader: ReplicaReader, key: str, is_first: bool) -> StoredAttributes:
-    """Return what the server has recorded with extent `key`, which may be its file's first."""
+class RejectedRange(NamedTuple):
+    cause: str  # completes "the file has"
+    offset: int = 0  # in the extent, a multiple of the block size
+    data: bytes = b""  # that a wrong checksum covers; empty if the store rejects the whole copy
+
+
+@runtime_checkable
+class RangeValidator(Protocol):
+    """An optional method of an ExtentReader whose store validates a header or checksums."""
+
+    def iterate_rejected_ranges(self, key: str, is_cached: bool) -> Iterable[RejectedRange]:
+        """An absent copy has none. With `is_cached`, read through the page cache."""
+
+
+def read_stored_attributes(
+    reader: ReplicaReader,
+    key: str,
+    is_first: bool,
+    is_corrupt: Callable[[int, bytes], bool],
+    is_cached: bool = False,
+) -> StoredAttributes:
+    """Return what the server has recorded with extent `key`, which may be its file's first.
+
+    A rejected range is no rejection if `is_corrupt(offset, data)`, because those bytes are a
+    finding themselves.
+    """
     rejection = reader.describe_rejection(key) if isinstance(reader, ExtentValidator) else ""
+    if not rejection and isinstance(reader, RangeValidator):
+        ranges = reader.iterate_rejected_ranges(key, is_cached)
+        causes = (cause for cause, offset, data in ranges if not is_corrupt(offset, data))
+        rejection = next(causes, "")
     if not is_first:
         return StoredAttributes(rejection=rejection)
     return StoredAttributes(

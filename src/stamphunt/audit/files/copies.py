@@ -79,9 +79,15 @@ def _read_copy(
     """
     query, key, data = item.query, item.key, b""
     path, offset = request.script_id.get_path(layout, query.name), query.offset - item.extent_offset
+
+    def is_corrupt(position: int, data: bytes) -> bool:
+        answer = _encode_read(layout, request, item.extent_offset + position, data)
+        return any(isinstance(piece, bytes) for piece in answer.pieces)
+
     try:
         if key and query.kind is QueryKind.STAT:
-            stored = read_stored_attributes(reader, key, is_first=not item.extent_offset)
+            is_first = not item.extent_offset
+            stored = read_stored_attributes(reader, key, is_first, is_corrupt, request.is_cached)
             size = NO_STORED_SIZE if stored.size is None else stored.size
             return FileAnswer(
                 size=size,
@@ -107,8 +113,12 @@ def _read_copy(
         if error.errno is None or error.errno not in MEDIA_ERRORS:
             raise
         return FileAnswer(error=errno.errorcode[error.errno])
-    content = ScriptContent(layout.run_id, request.script_id)
-    return content.encode_read(query.offset, data.ljust(query.length, b"\0") if key else data)
+    data = data.ljust(query.length, b"\0") if key else data
+    return _encode_read(layout, request, query.offset, data)
+
+
+def _encode_read(layout: Layout, request: CopyQueries, offset: int, data: bytes) -> FileAnswer:
+    return ScriptContent(layout.run_id, request.script_id).encode_read(offset, data)
 
 
 def _get_identity(file: ReplicaFile) -> tuple[int, int] | None:

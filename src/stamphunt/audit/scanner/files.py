@@ -1,13 +1,14 @@
 """Inspects replica files on a server: their length and their inode."""
 
 import contextlib
+from functools import partial
 
 import numpy as np
 
 from stamphunt.audit.protocol import Excess, FilesRequest, FileStatus, StoredCopy
 from stamphunt.model.findings import FindingKind, classify_content
 from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT, Layout
-from stamphunt.stamp.blocks import identify_bytes
+from stamphunt.stamp.blocks import has_invalid_block, identify_bytes
 from stamphunt.targets.extents import open_copy, read_stored_attributes
 from stamphunt.targets.protocol import (
     MEDIA_ERRORS,
@@ -34,7 +35,8 @@ def inspect_files(layout: Layout, reader: ReplicaReader, request: FilesRequest) 
                     status.identity = file.get_identity()
             if copy.key:
                 is_first = not copy.start_address & BLOCK_MASK
-                status.attributes = read_stored_attributes(reader, copy.key, is_first)
+                is_corrupt = partial(has_invalid_block, layout, copy.start_address)
+                status.attributes = read_stored_attributes(reader, copy.key, is_first, is_corrupt)
         except (FileNotFoundError, NotADirectoryError):
             continue
         except OSError as error:

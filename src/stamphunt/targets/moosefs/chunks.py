@@ -6,18 +6,19 @@ import os
 import re
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
 
 import psutil
 
-from stamphunt.targets.directory import DirectoryReplicaFile, read_cached_range
+from stamphunt.targets.directory import read_cached_range
+from stamphunt.targets.extents import RejectedRange
+from stamphunt.targets.moosefs.chunk_format import HEADER_SIZE, ChunkFile, iterate_rejected_ranges
 from stamphunt.targets.protocol import ReplicaFile, ReplicaUnavailableError
 
 Result = TypeVar("Result")
 
-_HEADER_SIZE = 8192  # the chunk's identity, and a checksum for each 64 KiB
 _SUBDIRECTORY_COUNT = 256
 _CHUNK_NAME = re.compile(r"chunk_([0-9A-F]{16})_([0-9A-F]{8})\.mfs")
 _SECOND_NS = 10**9
@@ -76,11 +77,11 @@ class MooseChunkReader:
             self._refresh_listings(keys)
         return [key for key in keys if self._get_listed_path(key)]
 
-    def open_extent(self, key: str) -> DirectoryReplicaFile:
-        return self._access_chunk(key, lambda path: DirectoryReplicaFile(path, _HEADER_SIZE))
+    def open_extent(self, key: str) -> ChunkFile:
+        return self._access_chunk(key, ChunkFile)
 
     def read_cached_extent(self, key: str, offset: int, length: int) -> bytes:
-        position = _HEADER_SIZE + offset
+        position = HEADER_SIZE + offset
         return self._access_chunk(key, lambda path: read_cached_range(path, position, length))
 
     def describe_rejection(self, key: str) -> str:
@@ -91,6 +92,10 @@ class MooseChunkReader:
             return ""
         is_current = name == f"chunk_{key}.mfs"
         return "" if is_current else f"the chunk file {name}, but the master lists chunk {key}"
+
+    def iterate_rejected_ranges(self, key: str, is_cached: bool) -> Iterator[RejectedRange]:
+        with contextlib.suppress(FileNotFoundError):
+            yield from iterate_rejected_ranges(self._access_chunk(key, Path), is_cached)
 
     def _access_chunk(self, key: str, access_file: Callable[[Path], Result]) -> Result:
         path = self._find_exact_path(key)

@@ -21,8 +21,9 @@ from stamphunt.model.scenario import Contract, Scenario
 from stamphunt.model.scripted_files import FileOperation
 from stamphunt.targets.directory import require_own_directories
 from stamphunt.targets.extents import ExtentTarget
+from stamphunt.targets.moosefs.chunk_format import CHUNK_SIZE
 from stamphunt.targets.moosefs.chunks import MooseChunkReader, list_locked_directories
-from stamphunt.targets.moosefs.master import CHUNK_SIZE, FileChunks, query_chunks, query_goal
+from stamphunt.targets.moosefs.master import FileChunks, query_chunks, query_goal
 from stamphunt.targets.mount_table import MountCaches
 from stamphunt.targets.mounted import AbsolutePath, MountClientTarget, MountOptions
 from stamphunt.targets.registry import get_options
@@ -58,7 +59,8 @@ class MooseFsTarget(ExtentTarget, MountClientTarget):
         mount = Path(get_options(scenario).mounts[0])
         if not (replica_count := _require_goal(mount) or scenario.contract.replica_count):
             raise ConfigurationError(
-                f"mount {mount} has a named storage class, so contract.replica_count is required"
+                f"the storage class of mount {mount} is no plain number of copies, so "
+                "contract.replica_count is required"
             )
         return Contract(
             heal_window=_HEAL_WINDOW_SECONDS,
