@@ -72,7 +72,8 @@ EOF
   done
 
   for mount_point in A B; do mfsmount "$WORK/$mount_point" "${MOUNT_OPTIONS[@]}"; done
-  mfssetgoal 3 "$WORK/A"
+  for number in 3 4; do env --chdir "$WORK/A" mfsscadmin create -K "$number*" "copies$number"; done
+  mfssetsclass copies3 "$WORK/A"
   mfssettrashtime 0 "$WORK/A"
   wait_until has_all_disks
 }
@@ -126,8 +127,8 @@ command_rebalance() {
 }
 
 # A rebalance gives a chunk a fourth copy for a moment. These two commands prolong that state.
-command_add_copy() { mfssetgoal -r 4 "$WORK/A"; }
-command_remove_copy() { mfssetgoal -r 3 "$WORK/A"; }
+command_add_copy() { mfssetsclass -r copies4 "$WORK/A"; }
+command_remove_copy() { mfssetsclass -r copies3 "$WORK/A"; }
 
 # change_byte FILE OFFSET: invert one byte of one replica, and print the name of its server.
 change_byte() {

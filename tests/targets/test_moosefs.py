@@ -9,7 +9,7 @@ import pytest
 
 from stamphunt.model.placement import ExtentLocation, ExtentState
 from stamphunt.targets.moosefs.chunks import MooseChunkReader
-from stamphunt.targets.moosefs.master import parse_file_info
+from stamphunt.targets.moosefs.master import parse_file_info, parse_goal
 from stamphunt.targets.protocol import ReplicaUnavailableError, allocate_buffer
 
 FILE_INFO = """\
@@ -29,6 +29,30 @@ FILE_INFO = """\
 /m (1)/f12:
 \tno chunks - empty file
 """
+
+
+CLASSES_3 = """\
+3 : 3 ; admin_only: NO ; mode: STD ; create_labels: [*] , [*] , [*] ; keep_labels: [*] , [*] , [*]
+late : 1->2 ; admin_only: NO ; mode: STD ; create_labels: [*] ; keep_labels: [*] , [*]
+"""
+CLASSES_4 = """\
+name: EC4+1
+\tclassid: 3
+\tcreate_labels: not defined - using keep settings
+\tkeep_labels: 2*
+\tarch_labels: @4+1 ; arch_delay: 1d ; arch_min_size: 524288
+
+name: 5
+\tclassid: 8
+\tcreate_labels: not defined - using keep settings
+\tkeep_labels: 3*
+\tarch_labels: not defined - using keep settings
+"""
+
+
+def test_goal_is_known_only_for_a_class_with_one_number_of_copies():
+    assert [parse_goal(CLASSES_3, name) for name in ("3", "late")] == [3, None]
+    assert [parse_goal(CLASSES_4, name) for name in ("5", "EC4+1")] == [3, None]
 
 
 def test_failed_query_is_not_taken_for_a_hole():

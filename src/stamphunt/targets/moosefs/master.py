@@ -11,8 +11,6 @@ from stamphunt.targets.store_queries import run_program
 
 logger = logging.getLogger(__name__)
 
-CHUNK_SIZE = 64 << 20
-
 _CHUNK_SECTION = re.compile(r"^\t(.*)\n((?:\t\t.*\n)*)", re.M)
 _CHUNK = re.compile(r"chunk (\d+): ([0-9A-F]{16}_([0-9A-F]{8})) / .*")
 _HOLE = re.compile(r"chunk \d+: empty|no chunks - empty file")
@@ -27,9 +25,20 @@ FileChunks = dict[int, ExtentLocation]  # by chunk index; a hole has no entry
 
 
 def query_goal(directory: Path) -> int | None:
-    """Return the number of copies for new files, or None for a storage class with a name."""
-    goal = run_program("mfsgetsclass", str(directory)).rpartition(": ")[2].strip()
-    return int(goal) if goal.isdecimal() else None
+    """Return the number of copies for new files, or None if their storage class has several."""
+    name = run_program("mfsgetsclass", str(directory)).rpartition(": ")[2].strip("'\n")
+    return parse_goal(run_program("env", f"--chdir={directory}", "mfsscadmin", "list", "-l"), name)
+
+
+def parse_goal(output: str, class_name: str) -> int | None:
+    """Parse the output of `mfsscadmin list -l`. In MooseFS 4, a class with labels gives None."""
+    name, inherited = re.escape(class_name), r"_labels: not defined.*\n"
+    match = re.search(rf"^{name} : (\d+) ; ", output, re.M) or re.search(
+        rf"^name: {name}\n(?:\t.*\n)*?\tcreate{inherited}\tkeep_labels: (\d+)\*\n\tarch{inherited}",
+        output,
+        re.M,
+    )
+    return int(match[1]) if match else None
 
 
 def query_chunks(paths: Sequence[Path]) -> dict[Path, FileChunks]:
