@@ -2,17 +2,42 @@
 
 import asyncio
 import json
+import os
+import shutil
 import subprocess
 
 import pytest
 
-from stamphunt.targets.cephfs.cluster import FileLayout, advance_osd_map, query_osd_map
+from stamphunt.targets.cephfs.cluster import FileLayout, Pool, advance_osd_map, query_osd_map
 from stamphunt.targets.cephfs.objects import ObjectReader
 from stamphunt.targets.cephfs.target import locate_object
 from stamphunt.targets.protocol import ReplicaUnavailableError, allocate_buffer
 from stamphunt.targets.store_queries import run_program
 from tests.independent.real_stores.test_gluster_absent_files import run_scenario
 from tests.support.real_stores import STORE_DIRECTORY, call_store, enter_store
+
+
+@pytest.mark.slow
+def test_map_is_decoded_without_the_json_dump_that_can_abort(request, tmp_path, monkeypatch):
+    if not enter_store(request, "cephfs", SERVER_COUNT=3):
+        return
+    run_program("ceph", "osd", "pool", "create", "coded", "4", "4", "erasure")
+    run_program("ceph", "osd", "set", "noup")
+    run_program("ceph", "osd", "down", "0", "1", "2")
+    run_program("ceph", "osd", "out", "2")
+    expected = json.loads(run_program("ceph", "osd", "dump", "--format=json"))
+    (program := tmp_path / "osdmaptool").write_text(
+        f'#!/bin/sh\n[ "$2" != --dump ] && exec {shutil.which("osdmaptool")} "$@"'
+    )
+    program.chmod(0o755)
+    monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+    osd_map = query_osd_map(expected["epoch"])
+    assert (osd_map.epoch, osd_map.cluster_id) == (expected["epoch"], expected["fsid"])
+    assert (len(osd_map.osd_names), osd_map.unused_osd_names) == (3, ["osd.2"])
+    assert set(osd_map.acting_sets.values()) == {()}
+    for pool in expected["pools"]:
+        values = [pool[key] for key in ("pool", "pool_name", "size", "min_size", "pg_num")]
+        assert osd_map.pools[pool["pool_name"]] == Pool(*values, pool["pool_name"] != "coded")
 
 
 @pytest.mark.slow

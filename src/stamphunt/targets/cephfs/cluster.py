@@ -11,45 +11,29 @@ from dataclasses import dataclass, field, replace
 from functools import lru_cache
 from pathlib import Path
 
-import msgspec
-from msgspec import Struct
-
 from stamphunt.targets.store_queries import query_in_threads, run_program
 from stamphunt.targets.threaded import run_in_thread
 
-_REPLICATED_POOL_TYPE = 1
-_RJENKINS_HASH = 2
 _CONNECT_TIMEOUT_SECONDS = 20
 _MAX_SKIPPED_EPOCHS = 16
-_NON_FINITE_NUMBER = re.compile(r'":\s*-?(?:inf|nan)\b')  # Ceph 18 prints these for a pool's score
+_MAP_HEADER = re.compile(r"^epoch (\d+)\nfsid (\S+)$", re.M)
+_POOL_LINE = re.compile(
+    r"^pool (\d+) '(.*)' (\w+) (?:profile \S* )?size (\d+) min_size (\d+) .*?"
+    r"object_hash (\S+) pg_num (\d+) ",
+    re.M,
+)
+_OSD_LINE = re.compile(r"^(osd\.\d+) +(up|down) +(in|out) ", re.M)
 _GROUP_LINE = re.compile(r"^(\d+\.[0-9a-f]+)\t\[([\d,]*)\]\t", re.M)
 
 
-class Pool(Struct, frozen=True):
-    pool_id: int = msgspec.field(name="pool")
+@dataclass(frozen=True)
+class Pool:
+    pool_id: int
     pool_name: str
-    type: int
     size: int
     min_size: int
     pg_num: int
-    object_hash: int
-
-    @property
-    def has_plain_copies(self) -> bool:
-        return self.type == _REPLICATED_POOL_TYPE and self.object_hash == _RJENKINS_HASH
-
-
-class _Osd(Struct, frozen=True):
-    osd: int
-    is_up: int = msgspec.field(name="up")
-    is_in: int = msgspec.field(name="in")
-
-
-class _MapDump(Struct, frozen=True):
-    epoch: int
-    fsid: str
-    pools: list[Pool]
-    osds: list[_Osd]
+    has_plain_copies: bool
 
 
 @dataclass(frozen=True)
@@ -120,15 +104,22 @@ def resolve_pool(layout: FileLayout, osd_map: OsdMap) -> FileLayout:
 def _decode_osd_map(data: bytes) -> OsdMap:
     with tempfile.TemporaryDirectory(prefix="stamphunt-") as directory:
         Path(path := f"{directory}/osdmap").write_bytes(data)
-        text = _NON_FINITE_NUMBER.sub('":null', run_program("osdmaptool", path, "--dump", "json"))
-        dump = msgspec.json.decode(text, type=_MapDump)
+        # Not `--dump json`: that of Ceph 18 aborts if a placement group has no OSD that is up.
+        text = run_program("osdmaptool", path, "--print")
         groups = run_program("osdmaptool", path, "--test-map-pgs-dump")
+    header, osds = _MAP_HEADER.search(text), _OSD_LINE.findall(text)
+    pools = []
+    for number, name, kind, size, min_size, hash_name, count in _POOL_LINE.findall(text):
+        is_plain = (kind, hash_name) == ("replicated", "rjenkins")
+        pools.append(Pool(int(number), name, int(size), int(min_size), int(count), is_plain))
+    if not header or len(pools) + len(osds) != len(re.findall(r"^(?:pool |osd\.)\d", text, re.M)):
+        raise OSError(f"the output of `osdmaptool --print` was not recognized: {text[:500]!r}")
     return OsdMap(
-        epoch=dump.epoch,
-        cluster_id=dump.fsid,
-        pools={key: pool for pool in dump.pools for key in (str(pool.pool_id), pool.pool_name)},
-        osd_names=[f"osd.{osd.osd}" for osd in dump.osds],
-        unused_osd_names=[f"osd.{osd.osd}" for osd in dump.osds if not (osd.is_up or osd.is_in)],
+        epoch=int(header[1]),
+        cluster_id=header[2],
+        pools={key: pool for pool in pools for key in (str(pool.pool_id), pool.pool_name)},
+        osd_names=[name for name, _, _ in osds],
+        unused_osd_names=[name for name, *state in osds if state == ["down", "out"]],
         acting_sets={
             group: tuple(f"osd.{number}" for number in members.split(",") if number)
             for group, members in _GROUP_LINE.findall(groups)
