@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import os
 import shlex
 import subprocess
@@ -139,6 +140,22 @@ async def test_wrong_description_is_refused(tmp_path, keys, expected):
             check_fault(tmp_path, {"at": 0})
 
 
+@pytest.mark.parametrize("has_get_pid", [False, True])
+async def test_unit_that_runs_a_container_client_needs_get_pid(tmp_path, monkeypatch, has_get_pid):
+    (tmp_path / "run").write_text("read line")
+    arguments = {"executable": "/bin/sh", "cwd": tmp_path, "stdin": subprocess.PIPE}
+    monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+    async with start_line_servers(tmp_path) as (server, *_):
+        hook = f"get_pid = 'echo {server.first_process.pid}'" * has_get_pid
+        (tmp_path / "hooks.toml").write_text(f"[servers.0]\nunit = 'filesrv.service'\n{hook}")
+        refusal = pytest.raises(ConfigurationError, match="only the client `docker run`")
+        with subprocess.Popen(["docker", "run"], **arguments) as client:
+            (tmp_path / "systemctl").write_text(f"#!/bin/sh\necho {client.pid}")
+            (tmp_path / "systemctl").chmod(0o755)
+            with contextlib.nullcontext() if has_get_pid else refusal:
+                check_fault(tmp_path, FIRST | {"action": "pause"})
+
+
 async def test_unit_is_stopped_and_started_through_systemctl(tmp_path, monkeypatch):
     async with start_line_servers(tmp_path) as (server, *_):
         (tmp_path / "hooks.toml").write_text("[servers.0]\nunit = 'filesrv.service'")
@@ -196,6 +213,28 @@ async def test_system_call_gets_its_effect(tracing, tmp_path, keys, expected):
             assert (server.directory / "chunk1").stat().st_size == 0  # it died before the write
         assert await server.call("store chunk3") == "8192"
         assert server.read_status("TracerPid") == "0"
+
+
+@pytest.mark.parametrize("action", [0x50000 | errno.ENOSYS, 0x80000000], ids=["errno", "kill"])
+@pytest.mark.parametrize(("call", "expected_sizes"), [("openat", []), ("pwrite64", [0])])
+async def test_failed_call_has_its_error_and_no_effect_under_seccomp(
+    tracing, tmp_path, action, call, expected_sizes
+):
+    async with start_line_servers(tmp_path) as (server, *_):
+        assert await server.call(f"confine {action}") == "0"
+        fault = TRACE | {"effect": "EIO", "call": call}
+        async with start_described_harness(tmp_path, fault) as harness:
+            await harness.wait_for_event(0)
+            assert await server.call("store chunk0") == "EIO"
+            assert await server.call("store other") == "8192"
+        assert [path.stat().st_size for path in server.directory.glob("chunk0")] == expected_sizes
+
+
+async def test_server_whose_command_fails_is_named(tmp_path):
+    (tmp_path / "hooks.toml").write_text("[servers.1]\ncommand = ['sh', '-c', 'exit 3']")
+    with pytest.raises(ConfigurationError, match="server-1: `command` exited with code 3"):
+        async with start_described_harness(tmp_path, FIRST | {"nodes": [1]}):
+            pass
 
 
 async def test_fault_that_matches_no_call_is_not_confirmed(tracing, tmp_path):

@@ -4,12 +4,15 @@ It appends each line that it receives to the file "received", and answers it. Th
     send HOST PORT TEXT   sends TEXT to a peer, over a connection that stays open
     dial HOST PORT TEXT   the same, over a new connection
     store NAME            writes and syncs 8 KiB in the file NAME, and answers with the outcome
+    confine ACTION        gives all unknown system calls this seccomp action, on x86-64
 """
 
+import ctypes
 import errno
 import os
 import socket
 import socketserver
+import struct
 import sys
 import threading
 
@@ -41,6 +44,20 @@ def store_file(name):
     return size
 
 
+def install_allow_list(action):
+    instructions = [
+        (0x20, 0, 0, 0),  # load the call's number
+        (0x35, 1, 0, 1024),  # skip one instruction if it is at least 1024
+        (0x06, 0, 0, 0x7FFF0000),  # SECCOMP_RET_ALLOW
+        (0x06, 0, 0, action),
+    ]
+    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *i) for i in instructions))
+    libc = ctypes.CDLL(None)
+    libc.prctl(38, 1, 0, 0, 0)  # PR_SET_NO_NEW_PRIVS
+    # seccomp(SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, ...)
+    return libc.syscall(317, 1, 1, struct.pack("HP", len(instructions), ctypes.addressof(program)))
+
+
 class LineHandler(socketserver.StreamRequestHandler):
     def handle(self):
         for line in map(bytes.decode, self.rfile):
@@ -51,6 +68,8 @@ class LineHandler(socketserver.StreamRequestHandler):
                     reply = "sent"
                 case ["store", name]:
                     reply = store_file(name)
+                case ["confine", action]:
+                    reply = install_allow_list(int(action))
                 case _:
                     record_line(line)
                     reply = f"re:{line.strip()}"

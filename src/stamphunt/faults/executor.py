@@ -38,7 +38,7 @@ from stamphunt.faults.protocol import (
     ProcessControl,
     ReplicaSetStatus,
 )
-from stamphunt.faults.requirements import list_local_nodes
+from stamphunt.faults.requirements import describe_node, list_local_nodes
 from stamphunt.faults.validation import GENERATED_ACTIONS, find_capabilities
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.output_files import FAULTS_DIRECTORY
@@ -210,7 +210,11 @@ class FaultExecutor:
             for (node_role, index), victim in self._nodes.items():
                 is_retired = self._spec.is_retired(node_role, index)
                 if node_role == role and not (self._has_services or is_retired):
-                    await asyncio.to_thread(victim.start_described_server)
+                    try:
+                        await asyncio.to_thread(victim.start_described_server)
+                    except FaultError as error:
+                        name = describe_node(self._spec, (role, index))
+                        raise FaultError(f"{name}: {error}") from error
 
     def _get_command_end_time(self) -> float:
         actions = {fault.record.order.settings.action for fault in self._faults.values()}

@@ -29,6 +29,7 @@ from stamphunt.runtime.libc import open_process_descriptor
 _POLL_INTERVAL_SECONDS = 0.02
 _RESTART_DELAY_SECONDS = 0.5
 _REPORTED_OUTPUT_BYTES = 1000
+_CONTAINER_CLIENTS = ("docker", "docker-compose", "podman", "nerdctl", "ctr")
 
 
 class ServerProcess:
@@ -61,6 +62,14 @@ class ServerProcess:
             if len(matches) > 1:
                 pids = [process.pid for process in matches]
                 raise FaultError(f"the processes {pids} all run `command`; add a `get_pid` hook")
+        if not self._hooks.has_hook("get_pid"):
+            for arguments in (self._arguments, *map(_read_arguments, self.list_pids())):
+                if _is_container_client(arguments):
+                    raise FaultError(
+                        f"signals would reach only the client `{shlex.join(arguments[:2])}`, and "
+                        "not its container; add a `get_pid` hook that prints the container's "
+                        "process ID, such as `docker inspect --format '{{.State.Pid}}' NAME`"
+                    )
         for pid in self.list_pids():
             if pid == os.getpid():
                 raise FaultError("the described process is an ancestor of stamphunt")
@@ -227,7 +236,7 @@ def find_processes(arguments: list[str], directory: Path = Path()) -> list[psuti
     matches = {}
     for pid in psutil.pids():
         with contextlib.suppress(psutil.Error, OSError):
-            actual = os.fsdecode(Path(f"/proc/{pid}/cmdline").read_bytes()).split("\0")[:-1]
+            actual = _read_arguments(pid)
             if _matches_command(pid, actual, arguments, directory) and os.path.samefile(
                 f"/proc/{pid}/ns/pid", "/proc/self/ns/pid"
             ):
@@ -247,6 +256,19 @@ def wait_for_exit(pid: int, timeout_seconds: float) -> bool:
         return bool(poll.poll(timeout_seconds * 1000))
     finally:
         os.close(descriptor)
+
+
+def _read_arguments(pid: int) -> list[str]:
+    """Return the command line, which is empty if the process has exited."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return os.fsdecode(Path(f"/proc/{pid}/cmdline").read_bytes()).split("\0")[:-1]
+    return []
+
+
+def _is_container_client(arguments: list[str]) -> bool:
+    """The container of such a client is the descendant of a daemon or of a detached monitor."""
+    is_client = bool(arguments) and Path(arguments[0]).name in _CONTAINER_CLIENTS
+    return is_client and not {"run", "start", "up"}.isdisjoint(arguments)
 
 
 def _list_process_tree(pid: int) -> list[int]:

@@ -81,6 +81,11 @@ def shorten_write(name: str, count: int) -> int:
     return count // 2
 
 
+def get_target_argument_index(number: int) -> int:
+    """Return the argument that makes a classified call fail without any effect if it is -1."""
+    return _SIGNATURES[number].path_index or 0
+
+
 def classify_call(
     thread_id: int, number: int, arguments: Sequence[int], effect: str, directory: str
 ) -> CallClass | None:

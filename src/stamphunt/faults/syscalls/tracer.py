@@ -18,13 +18,18 @@ from fnmatch import fnmatchcase
 
 from msgspec import Struct, json
 
-from stamphunt.faults.syscalls.classes import CallClass, classify_call, shorten_write
+from stamphunt.faults.syscalls.classes import (
+    CallClass,
+    classify_call,
+    get_target_argument_index,
+    shorten_write,
+)
 
 _POKEUSER, _SYSCALL = 6, 24
 _SEIZE, _INTERRUPT, _LISTEN, _GET_SYSCALL_INFO = 0x4206, 0x4207, 0x4208, 0x420E
 _OPTIONS = 0x1 | 0x8 | 0x10  # TRACESYSGOOD, TRACECLONE, TRACEEXEC
 _SYSCALL_STOP, _EVENT_STOP, _WAIT_ALL = signal.SIGTRAP | 0x80, 128, 0x40000000
-_RAX_OFFSET, _RDX_OFFSET, _ORIG_RAX_OFFSET = 80, 96, 120
+_RESULT_OFFSET, _ARGUMENT_OFFSETS = 80, (112, 104, 96, 56)  # of RAX; of RDI, RSI, RDX and R10
 _SYSCALL_INFO = struct.Struct("B3xI16xQ6Q")  # type of stop, architecture, call, arguments
 _ENTRY_STOP, _X86_64 = 1, 0xC000003E
 _TICK_SECONDS = 0.005
@@ -104,7 +109,7 @@ class Tracer:
         self._start_seconds = time.monotonic()
         self._info = ctypes.create_string_buffer(_SYSCALL_INFO.size)
         self._resume_times: dict[int, float] = {}  # of delayed threads
-        self._original_counts: dict[int, int] = {}  # of shortened writes, by thread ID
+        self._exit_registers: dict[int, dict[int, int]] = {}  # by thread ID and register offset
         self._is_frozen = False  # no thread gets past another call, until the agent kills them
 
     def attach_threads(self) -> None:
@@ -128,11 +133,14 @@ class Tracer:
             if (thread_id := _LIBC.waitpid(-1, ctypes.byref(status), _WAIT_ALL)) > 0:
                 if os.WIFSTOPPED(status.value):
                     self._handle_stop(thread_id, status.value)
+                else:
+                    self._exit_registers.pop(thread_id, None)
             elif ctypes.get_errno() == errno.ECHILD:
                 break
             if (now := time.monotonic()) >= next_tick:
                 next_tick = now + _TICK_SECONDS / 2
-                if select.select([0], [], [], 0)[0]:
+                is_failing = any(_RESULT_OFFSET in item for item in self._exit_registers.values())
+                if not is_failing and select.select([0], [], [], 0)[0]:
                     break
                 for thread_id in [key for key, due in self._resume_times.items() if due <= now]:
                     del self._resume_times[thread_id]
@@ -141,7 +149,7 @@ class Tracer:
         _write_report(TraceReport(observed_calls=list(self._selector.counts.items())))
 
     def _is_finished(self) -> bool:
-        is_busy = self._is_frozen or self._resume_times or self._original_counts
+        is_busy = self._is_frozen or self._resume_times or self._exit_registers
         return self._selector.is_exhausted and not is_busy
 
     def _handle_stop(self, thread_id: int, status: int) -> None:
@@ -162,8 +170,8 @@ class Tracer:
             return
         stop_type, architecture, number, *arguments = _SYSCALL_INFO.unpack(self._info.raw)
         if stop_type != _ENTRY_STOP or architecture != _X86_64:
-            if count := self._original_counts.pop(thread_id, 0):  # a call must preserve RDX
-                _call_ptrace(_POKEUSER, thread_id, _RDX_OFFSET, count)
+            for offset, value in self._exit_registers.pop(thread_id, {}).items():
+                _call_ptrace(_POKEUSER, thread_id, offset, value)
             return
         call_class = classify_call(thread_id, number, arguments, request.effect, request.directory)
         now = time.monotonic()
@@ -174,12 +182,19 @@ class Tracer:
         elif request.effect == "delay":
             self._resume_times[thread_id] = now + request.delay
         elif request.effect == "short_write":
-            count = self._original_counts[thread_id] = arguments[2]
-            _call_ptrace(_POKEUSER, thread_id, _RDX_OFFSET, shorten_write(call_class[0], count))
-        else:  # in this order, so that a call is never skipped without its error
-            _call_ptrace(_POKEUSER, thread_id, _RAX_OFFSET, -getattr(errno, request.effect))
-            _call_ptrace(_POKEUSER, thread_id, _ORIG_RAX_OFFSET, -1)
+            count = shorten_write(call_class[0], arguments[2])
+            self._replace_argument(thread_id, arguments, 2, count)
+        else:  # the call keeps its number, because a seccomp filter may kill for any other
+            self._replace_argument(thread_id, arguments, get_target_argument_index(number), -1)
+            self._exit_registers[thread_id][_RESULT_OFFSET] = -getattr(errno, request.effect)
         _write_report(TraceReport(hit_class=call_class))
+
+    def _replace_argument(
+        self, thread_id: int, arguments: list[int], index: int, value: int
+    ) -> None:
+        """The exit stop restores the register, which a system call must preserve."""
+        self._exit_registers[thread_id] = {_ARGUMENT_OFFSETS[index]: arguments[index]}
+        _call_ptrace(_POKEUSER, thread_id, _ARGUMENT_OFFSETS[index], value)
 
 
 def _call_ptrace(request: int, thread_id: int, address: int = 0, data: int = 0) -> bool:
