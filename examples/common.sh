@@ -64,11 +64,14 @@ hook_power_on() {
   mountpoint -q "$WORK/disk$1" || wait_until mount -o loop "$WORK/disk$1.img" "$WORK/disk$1"
 }
 
+# A store whose servers change defines its own.
+list_server_numbers() { seq 0 $((SERVER_COUNT - 1)); }
+
 # call_for_all_servers FUNCTION...: call each function for all servers at once.
 call_for_all_servers() {
   local function_name
   for function_name; do
-    seq 0 $((SERVER_COUNT - 1)) | xargs --max-procs 0 --max-args 1 store "$function_name"
+    list_server_numbers | xargs --max-procs 0 --max-args 1 store "$function_name"
   done
 }
 
@@ -86,6 +89,11 @@ list_functions() {
 }
 
 write_host_config() {
+  format_host_config >"$WORK/hooks.toml.new"
+  mv "$WORK/hooks.toml.new" "$WORK/hooks.toml"
+}
+
+format_host_config() {
   local name
   echo "collect_logs = 'cp -r $WORK/log/. \"\$STAMPHUNT_OUTPUT_DIRECTORY\"'"
   echo "describe_store = ['$WORK/bin/store', 'describe_store']"
@@ -113,7 +121,7 @@ call_for_server() {
 # Like a store's own balancer, this moves data without telling stamphunt.
 rebalance_forever() {
   while sleep "$REBALANCE_INTERVAL"; do
-    store command_rebalance $((RANDOM % SERVER_COUNT)) || true
+    store command_rebalance "$(list_server_numbers | shuf -n 1)" || true
   done
 }
 
@@ -136,7 +144,7 @@ run_in_namespaces() {
   (start_store) >"$WORK/log/start.log" 2>&1 </dev/null
   trap - EXIT
   sync --file-system "$WORK"/disk*/ # so that an early power loss does not undo the set-up
-  write_host_config >"$WORK/hooks.toml"
+  write_host_config
   [[ -z ${REBALANCE_INTERVAL:-} ]] || rebalance_forever >"$WORK/log/rebalance.log" 2>&1 &
   "$@" # not with exec: this shell has process ID 1, and reaps the daemons
 }

@@ -13,13 +13,9 @@ SERVER_COUNT=${SERVER_COUNT:-6}
 BRICK_SIZE=3G # a campaign keeps the files of its failed runs
 
 start_store() {
-  local number
   # A brick that fails a single write stays stale until the next heal, by default for 600 s.
   # With the default ping-timeout of 42 s, a short partition would cause no failover.
   VOLUME_OPTIONS="cluster.heal-timeout 5 network.ping-timeout 3 ${VOLUME_OPTIONS:-}" create_volume "$SERVER_COUNT"
-  for ((number = 0; number < SERVER_COUNT; number++)); do
-    cat "/proc/$(get_brick_pid "$number")/cmdline" >"$WORK/brick$number.command"
-  done
   # The client ID of geo-replication, to which the volume shows its shards.
   mkdir "$WORK/shards"
   glusterfs --volfile-server "$ADDRESS" --volfile-id v --client-pid=-1 --entry-timeout=0 \
@@ -30,9 +26,10 @@ describe_store() { gluster --version | sed -n 1p && gluster volume info v | grep
 
 describe_nodes() {
   local number mount_point arguments
-  for ((number = 0; number < SERVER_COUNT; number++)); do
+  for number in $(list_server_numbers); do
+    [[ -s $WORK/brick$number.command ]] || wait_until save_brick_command "$number"
     mapfile -d '' arguments <"$WORK/brick$number.command"
-    describe_node "servers.$number" "$WORK/disk$number/brick" "${arguments[@]}"
+    describe_node "servers.'$(get_server_name "$number")'" "$WORK/disk$number/brick" "${arguments[@]}"
     # A restarted glusterd starts the bricks that are down, with other ports.
     echo "get_pid = 'cat /run/gluster/vols/v/*-disk$number-brick.pid'"
     echo "fill_file_system = '$WORK/disk$number'"
@@ -44,6 +41,8 @@ describe_nodes() {
   done
 }
 
+list_server_numbers() { sed -n 's/^brick-[0-9]*=.*-disk\([0-9]*\)-brick$/\1/p' /var/lib/glusterd/vols/v/info; }
+save_brick_command() { is_server_running "$1" && cat "/proc/$(get_brick_pid "$1")/cmdline" >"$WORK/brick$1.command"; }
 get_server_pid() { get_brick_pid "$1"; }
 get_server_name() { echo "$ADDRESS:$WORK/disk$1/brick"; }
 get_server_number() { sed 's|.*/disk\([0-9]*\)/brick.*|\1|' <<<"$1"; }
@@ -111,6 +110,7 @@ run_rebalance() {
 
 command_add_brick() {
   run_gluster volume add-brick v "$(create_brick)" "$(create_brick)" "$(create_brick)" force
+  write_host_config
   wait_until run_rebalance
 }
 
@@ -118,6 +118,7 @@ command_replace_brick() {
   local brick
   brick=$(create_brick)
   run_gluster volume replace-brick v "$(get_server_name "$1")" "$brick" commit force
+  write_host_config
   wait_until is_brick_connected "$(get_server_number "$brick")"
   wait_until is_volume_healed
 }

@@ -9,6 +9,7 @@ import itertools
 import shutil
 import stat
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -254,6 +255,8 @@ def test_second_run_continues_after_a_restart_and_a_replaced_brick(request, tmp_
         run.wait_for_verdict("pass")
     call_store("call_for_all_servers", "hook_kill", "hook_restart")
     call_store("command_replace_brick", 1)
+    described_bricks = set(tomllib.loads(HOST_CONFIG_PATH.read_text())["servers"])
+    assert described_bricks == {call_store("get_server_name", number) for number in (0, 2, 3)}
 
     copy = STORE_DIRECTORY / "disk3/brick" / get_store_path("f2")
     call_store("invert_byte", copy, 30_000)
