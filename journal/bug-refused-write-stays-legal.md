@@ -19,12 +19,26 @@ the outcome, also for the `lost_write` that an acknowledgement proves.
 **What failed.** The first version skipped retired versions. Their old expiry stopped `expire_predecessors`
 early, and 7 of 12,000 random histories kept too many legal contents.
 
-**Open.** A retired version cannot be restored. That matters if the refusal follows the write's fence, or if
-a later write was acknowledged before it and overlapped the predecessor (1 of 12,000 histories, with 3,479 such
-refusals). Both need a store that exposes a refused write, and that is reported. Keeping the versions
-would change the rows of the block index and the retirement in correct runs, so it was not tried.
-`tests/judge/test_known_limits.py` has both cases.
+**Retired predecessors.** That left two cases: the refusal follows the write's fence, or a later write was acknowledged
+before it and overlapped the predecessor (1 of 12,000 histories). The audit then expected wrong content.
+
+| Option | Result |
+|---|---|
+| Keep the predecessors until the next acknowledged write | Not built. It changes the rows of the block index and the counts of correct runs |
+| A flag that makes the block undefined | Not built. Every reader of block states must know it, and any content passes |
+| Restore the predecessors with their positions | Not built. A quiescent block forgets its positions, so a restored version could expire a newer one |
+| Restore them without an order | Chosen |
+
+A version that is retired while its successor has no final outcome is `REVERTIBLE`, and the outcome index lists it under
+that successor. The refusal reinstates it like a fenced write that landed at any time until now. So it expires nothing,
+and the block may allow too much until its next read or write, but never too little. No format changes. An older
+checkpoint lacks the list, and keeps the old behavior for the versions that it had retired.
+
+**Changed test.** The checkpoint of `test_format_1_checkpoint_continues_like_a_replay` contains this bug: block 15 holds
+a write that was refused at position 548. The replay that it is compared with now also runs without the list up to the
+checkpoint. All blocks, events and counts are still compared.
 
 **Tests.** `test_refusal_after_a_read_restores_the_old_content`, `test_restored_content_expires_again`,
-`test_reads_of_a_refused_write_order_nothing` (against the oracle), and
-`test_refusal_names_the_request_of_the_earlier_read`.
+`test_refusal_after_the_write_fence_restores_the_old_content`, `test_refusal_of_a_retired_write_restores_a_concurrent_write`,
+`test_refusal_names_the_request_of_the_earlier_read`, and against the oracle `test_reads_of_a_refused_write_order_nothing`
+and `test_no_refusal_makes_a_legal_content_illegal`.

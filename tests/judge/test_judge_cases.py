@@ -140,6 +140,41 @@ def test_restored_content_expires_again(history):
     assert history.get_kinds("linearizable") == kinds
 
 
+@pytest.mark.parametrize("outcome", [REFUSED, ACKNOWLEDGED])
+def test_refusal_after_the_write_fence_restores_the_old_content(history, outcome):
+    old, write = history.write(ACKNOWLEDGED), history.write()
+    history.read(write)
+    for kind in (UNKNOWN, FENCED, outcome):
+        history.append(kind, write)
+    judge, violations = history.judge("linearizable")
+    assert get_legal_stamps(judge) == [old if outcome == REFUSED else write]
+    assert [item.expected for item in violations] == [[old]] * (outcome == REFUSED)
+
+
+@pytest.mark.parametrize("outcome", [REFUSED, ACKNOWLEDGED])
+def test_refusal_of_a_retired_write_restores_a_concurrent_write(history, outcome):
+    write, concurrent = history.write(), history.write()
+    history.read(write)
+    later = history.write()
+    history.append(ACKNOWLEDGED, concurrent)
+    history.read(write)
+    history.append(ACKNOWLEDGED, later)
+    history.append(outcome, write)
+    expected = [concurrent, later] if outcome == REFUSED else [later]
+    assert get_legal_stamps(history.judge("linearizable")[0]) == expected
+
+
+def test_stale_read_of_a_reinstated_version_is_reported(history):
+    old, refused = history.write(ACKNOWLEDGED), history.write(UNKNOWN, FENCED)
+    history.read(refused)
+    history.append(REFUSED, refused)
+    history.read(old)
+    history.write(ACKNOWLEDGED)
+    history.read(old)
+    expected = [FindingKind.REFUSED_WRITE_APPLIED, FindingKind.LOST_WRITE]
+    assert history.get_kinds("linearizable") == expected
+
+
 @each_model
 def test_applied_refusal_does_not_hide_the_loss_of_a_later_write(history, consistency):
     old, refused = history.write(ACKNOWLEDGED), history.write(UNKNOWN)

@@ -98,7 +98,7 @@ def test_judge_equals_oracle(consistency, step_count, concurrency):
 
 
 def test_reads_of_a_refused_write_order_nothing():
-    """The oracle continues without those reads. `test_known_limits.py` has the two exceptions."""
+    """The oracle continues without those reads."""
     refusal_count = 0
     for seed in range(600):
         history = generate_history(seed, 70, 1, 3 + seed % 5, error_rate=0.2 + seed % 3 * 0.2)
@@ -118,6 +118,30 @@ def test_reads_of_a_refused_write_order_nothing():
                 expected = oracle.get_legal_stamps(position + 1, position + 2)
                 assert get_legal_stamps(judge) == expected, f"seed={seed}"
     assert refusal_count > 100
+
+
+def test_no_refusal_makes_a_legal_content_illegal():
+    """Also after the write's fence or retirement, where the judge may allow further contents."""
+    late_refusal_count = 0
+    for seed in range(1500 * SEED_FACTOR):
+        history = generate_history(seed, 70, 1, 3 + seed % 5, error_rate=0.2 + seed % 3 * 0.2)
+        judge, oracle = Judge(LAYOUT, "linearizable", None), BlockOracle("linearizable")
+        records, has_refusal = history.get_records(), False
+        for position, row in enumerate(history.rows):
+            _, _, operation, _, _, kind, _ = row
+            is_running = operation in oracle.get_running_writes()
+            events = judge.apply(records[position : position + 1])
+            if oracle.apply_row(position, row):
+                if kind == RecordKind.WRITE_REFUSED:
+                    oracle.reads = [read for read in oracle.reads if read.stamp != operation]
+                    late_refusal_count, has_refusal = late_refusal_count + (not is_running), True
+                elif kind != RecordKind.READ_RESULT or not events:
+                    break  # the histories of the judge and the oracle may differ from here on
+            if has_refusal:
+                judge.check_invariants()
+                expected = oracle.get_legal_stamps(position + 1, position + 2)
+                assert set(get_legal_stamps(judge)) >= set(expected), f"seed={seed}"
+    assert late_refusal_count > 20
 
 
 @pytest.mark.parametrize(

@@ -320,6 +320,8 @@ class Judge(FailureGuard):
             is_whole = data is not None and len(data) == self.layout.block_size
             return self._classifier.classify_invalid_read(subject, data if is_whole else None)
         if reason == dispatch.ILLEGAL_OUTCOME:
+            if kind != RecordKind.WRITE_ACKNOWLEDGED:
+                state.reinstate_predecessors(subject.block, operation)
             return self._classifier.classify_illegal_outcome(subject, RecordKind(kind))
         tombstone = state.outcomes.find_tombstone(address, operation)
         if tombstone is not None and tombstone.flags & h.OUTCOME_MASK == h.UNKNOWN:

@@ -52,6 +52,15 @@ def _create_changed_read() -> RecordArray:
     return records
 
 
+def _create_late_refusal() -> RecordArray:
+    write, read = (make_stamp(FIRST_CLIENT_WRITER, sequence) for sequence in (1, 2))
+    steps = [(RecordKind.WRITE_INTENT, write), (RecordKind.WRITE_FENCED, write)]
+    steps += [(RecordKind.READ_BEGIN, read), (RecordKind.READ_RESULT, read)]
+    records = _number_steps([*steps, (RecordKind.WRITE_REFUSED, write)])
+    records["content"][-2] = write
+    return records
+
+
 def _create_mixed_read() -> RecordArray:
     write, read = (make_stamp(FIRST_CLIENT_WRITER, sequence) for sequence in (1, 2))
     steps = [(RecordKind.READ_BEGIN, read), (RecordKind.READ_RESULT, read)]
@@ -77,6 +86,7 @@ def load_kernels() -> None:
     judge.scan(np.array([0]), np.array([256]))
     judge.retire_stamp(0, 0)
     judge.check_invariants()
+    Judge(LAYOUT, "linearizable", None).apply(_create_late_refusal())
     judge = Judge(LAYOUT, "regular", None)
     judge.apply(_create_changed_read())
     judge.record_late_read(judge.find_last_reads(np.array([0]))[0])

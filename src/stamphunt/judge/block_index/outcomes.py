@@ -1,8 +1,9 @@
 """The outcome index: rarely used facts about a block, which must not accumulate in memory.
 
-It holds tombstones (refused, fenced and revertible versions, and abandoned reads), the findings
-that were reported, invalid contents that need no bytes any more, mixes that were read while no
-call was running, and where a file's defect was first seen.
+It holds tombstones (refused, fenced and revertible versions, and abandoned reads), the
+revertible versions by successor, the findings that were reported, invalid contents that need no
+bytes any more, mixes that were read while no call was running, and where a file's defect was first
+seen.
 A row is `(hash, address, key, tag, *values)`.
 """
 
@@ -21,6 +22,7 @@ _TOMBSTONE_TAG = 0
 _FIRST_VALUE_TAG = -1
 _JUDGED_BYTES_TAG = -2
 _MISSING_BYTES_TAG = -3
+_FIRST_PREDECESSOR_TAG = -4  # further predecessors of one write have the tags below it
 _FINDING_TAGS = {kind: 1 + index for index, kind in enumerate(FindingKind)}
 _MULTIPLIER = 0x2545F4914F6CDD1D
 _HASH_MASK = (1 << 62) - 1
@@ -49,6 +51,21 @@ class OutcomeIndex:
     def find_tombstone(self, address: int, key: int) -> Tombstone | None:
         values = self._find_values((address, key, _TOMBSTONE_TAG))
         return None if values is None else Tombstone(*values)
+
+    def add_predecessor(self, address: int, successor: int, stamp: int) -> None:
+        """Record that `stamp` was retired only because a read returned `successor`."""
+        if stamp not in (stamps := self.list_predecessors(address, successor)):
+            identity = address, successor, _FIRST_PREDECESSOR_TAG - len(stamps)
+            self._buffer[identity] = [stamp] + [0] * (len(Tombstone._fields) - 1)
+            self._flush_if_full()
+
+    def list_predecessors(self, address: int, successor: int) -> list[int]:
+        stamps: list[int] = []
+        while values := self._find_values(
+            (address, successor, _FIRST_PREDECESSOR_TAG - len(stamps))
+        ):
+            stamps.append(values[0])
+        return stamps
 
     def add_finding(
         self, address: int, kind: FindingKind, content: int, position: int, repeat_interval: float

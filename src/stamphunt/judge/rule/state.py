@@ -10,7 +10,7 @@ from stamphunt.judge.block_index.files import IndexDirectory
 from stamphunt.judge.block_index.outcomes import OutcomeIndex
 from stamphunt.judge.block_index.sorted_index import SortedIndex
 from stamphunt.judge.results import BlockStates, JudgeCounts, LastRead
-from stamphunt.judge.rule import cache
+from stamphunt.judge.rule import cache, versions
 from stamphunt.judge.rule import heap as h
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.content import PREFILL_STAMP, ZEROS
@@ -44,6 +44,7 @@ class JudgeState:
         self.prefill_acknowledged = ExtentSet()
         self._cache_blocks = cache_blocks
         self._retained_count = 0  # blocks that the last eviction had to keep
+        self._reserved_word_count = 0  # by the last `reserve_nodes`
         self._tombstones = np.empty((_TOMBSTONE_BATCH, len(h.TOMBSTONE_FIELDS)), np.int64)
 
     def set_executor(self, executor: Executor) -> None:
@@ -121,11 +122,12 @@ class JudgeState:
             if bucket_count > self.heap[h.BUCKET_MASK] + 1:
                 self._reserve_heap(bucket_count)
                 h.resize_buckets(self.heap, bucket_count)
-        self._reserve_heap(
+        self._reserved_word_count = (
             (record_count + 1) * h.WRITER_SIZE
             + block_count * _WORDS_PER_BLOCK
             + self.heap.item(h.NODE_COUNT) * _WORDS_PER_ACTIVATION
         )
+        self._reserve_heap(self._reserved_word_count)
 
     def flush_blocks(self) -> None:
         """Add the dirty blocks to the index."""
@@ -170,7 +172,26 @@ class JudgeState:
     def flush_tombstones(self) -> None:
         while self.heap[h.TOMBSTONES]:
             count = h.take_tombstones(self.heap, self._tombstones)
-            self.outcomes.add_tombstones(self._tombstones[:count])
+            self.outcomes.add_tombstones(rows := self._tombstones[:count])
+            for address, stamp, flags, *_, successor in rows.tolist():
+                if flags & h.REVERTIBLE and self.heap[h.IS_LINEARIZABLE]:
+                    self.outcomes.add_predecessor(address, successor, stamp)
+
+    def reinstate_predecessors(self, block: int, refused_stamp: int) -> None:
+        """Make the versions legal again that only reads of `refused_stamp` have retired.
+
+        Call `flush_tombstones` before. The space that `reserve_nodes` has reserved stays free.
+        """
+        address = self.heap.item(block + h.ADDRESS)
+        for stamp in self.outcomes.list_predecessors(address, refused_stamp):
+            tombstone = self.outcomes.find_tombstone(address, stamp)
+            assert tombstone is not None
+            if tombstone.flags & h.OUTCOME_MASK != h.REFUSED:
+                self._reserve_heap(self._reserved_word_count + h.OPERATION_SIZE)
+                versions.reinstate_version(self.heap, block, stamp, tombstone.flags)
+                # The next retirement of the version may leave no tombstone that replaces this one.
+                tombstone = tombstone._replace(flags=tombstone.flags & ~h.REVERTIBLE)
+                self.outcomes.add_tombstones(np.array([(address, stamp, *tombstone)]))
 
     def compact_indexes(self) -> None:
         """Do a bounded amount of background work."""

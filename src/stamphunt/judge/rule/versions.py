@@ -271,14 +271,16 @@ def restore_predecessors(heap: Words, block: int, version: int) -> None:
 def _prepare_retirement(heap: Words, version: int, watermark: int) -> bool:
     """Return False to keep an expired version until its successor's outcome is known to all reads.
 
-    That outcome separates a reverted write from a lost write.
+    That outcome separates a reverted write from a lost write. A version that is retired before it
+    becomes REVERTIBLE, so that a refusal of the successor finds its tombstone.
     """
     successor = h.find_node(heap, heap[version + h.SUCCESSOR], heap[version + h.ADDRESS])
-    if not successor or heap[successor + h.FLAGS] & h.RETIRED:
+    if not successor:
         return True
-    if heap[successor + h.FLAGS] & h.OUTCOME_MASK == h.ACKNOWLEDGED:
-        return bool(heap[successor + h.RETURNED_AT] < watermark)
-    if can_land(heap[successor + h.FLAGS]):
+    flags = heap[successor + h.FLAGS]
+    if flags & h.OUTCOME_MASK > h.UNKNOWN:
+        return bool(flags & h.RETIRED or heap[successor + h.RETURNED_AT] < watermark)
+    if can_land(heap[version + h.FLAGS]) or (can_land(flags) and not flags & h.RETIRED):
         return False
     set_flags(heap, version, heap[version + h.FLAGS] | h.REVERTIBLE)
     return True
@@ -340,6 +342,18 @@ def mark_partly_observed(heap_array: Int64Array, block: int, version: int) -> No
     heap = get_words(heap_array)
     set_flags(heap, version, heap[version + h.FLAGS] | h.PARTLY_OBSERVED)
     heap[block + h.IS_DIRTY] = 1
+
+
+@kernel
+def reinstate_version(heap_array: Int64Array, block: int, stamp: int, flags: int) -> None:
+    """Make a retired version with `flags` legal again, in no order with the block's other versions.
+
+    It may have been applied at any time until now, so only later operations expire it.
+    """
+    heap = get_words(heap_array)
+    new_flags = flags & ~(h.RETIRED | h.REVERTIBLE)
+    count_flags(heap, flags, new_flags)
+    mark_applied(heap, block, create_version(heap, block, stamp, new_flags, h.BEFORE_ALL))
 
 
 @kernel

@@ -90,11 +90,12 @@ def refuse_write(heap: Words, block: int, version: int, outcome: int) -> None:
     """`outcome` is REFUSED or NOT_ISSUED."""
     flags = heap[version + h.FLAGS]
     _set_outcome(heap, block, version, outcome)
-    if not flags & h.RETIRED:
-        if not versions.is_saved(heap, flags):
-            versions.retire_version(heap, block, version)
-        # A saved version stays if its predecessors may be retired, as after its write fence.
-        elif versions.can_land(flags) and versions.has_other_saved_version(heap, block, version):
-            versions.retire_version(heap, block, version)
-            versions.restore_predecessors(heap, block, version)
+    is_saved = versions.is_saved(heap, flags)
+    # A checkpoint of an earlier release may lack the predecessors, and a block needs a version.
+    if not flags & h.RETIRED and (
+        not is_saved or versions.has_other_saved_version(heap, block, version)
+    ):
+        versions.retire_version(heap, block, version)
+    if is_saved and heap[version + h.FLAGS] & h.RETIRED:
+        versions.restore_predecessors(heap, block, version)
     versions.dispose_if_unused(heap, version)
