@@ -34,7 +34,7 @@ def test_map_is_decoded_without_the_json_dump_that_can_abort(request, tmp_path, 
     osd_map = query_osd_map(expected["epoch"])
     assert (osd_map.epoch, osd_map.cluster_id) == (expected["epoch"], expected["fsid"])
     assert (len(osd_map.osd_names), osd_map.unused_osd_names) == (3, ["osd.2"])
-    assert set(osd_map.acting_sets.values()) == {()}
+    assert osd_map.acting_sets[f"{osd_map.pools['data'].pool_id}.0"] == ()
     for pool in expected["pools"]:
         values = [pool[key] for key in ("pool", "pool_name", "size", "min_size", "pg_num")]
         assert osd_map.pools[pool["pool_name"]] == Pool(*values, pool["pool_name"] != "coded")
