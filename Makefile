@@ -1,12 +1,17 @@
 PYTHON ?= python3
 BIN := .venv/bin
 PIP_INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt
-# More than 16 workers gain little, because the longest test then decides.
-TEST_WORKERS ?= $(shell echo $$(( $$(nproc) < 16 ? $$(nproc) : 16 )))
-# Each end-to-end test runs a small cluster, so there is one worker per four cores.
-SLOW_TEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+TEST_WORKERS ?= $(shell nproc)
+# A slow test needs 0.7 cores on average, and up to four for a while: journal/ci.md.
+SLOW_TEST_WORKERS ?= $(shell echo $$(( $$(nproc) > 4 ? $$(nproc) * 5 / 4 - 4 : 1 )))
+# The command that starts a worker. .ci/run replaces it to isolate the workers.
+TEST_PYTHON ?= $(abspath $(BIN))/python
+# Each worker takes one test at a time, in the order of tests/durations.tsv.
+run_pytest = $(BIN)/pytest --tx '$(1)*popen//python=$(TEST_PYTHON)' --dist load --maxschedchunk 1
+# Without cached bytecode, each worker compiles all tests.
+unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: install run test test-slow lint
+.PHONY: install run test test-slow test-durations lint
 
 install: .venv/compiled
 
@@ -14,10 +19,16 @@ run: install
 	$(BIN)/stamphunt run
 
 test: .venv/installed-dev .venv/compiled
-	$(BIN)/pytest -m 'not slow' --numprocesses $(TEST_WORKERS) --dist worksteal
+	$(call run_pytest,$(TEST_WORKERS)) -m 'not slow'
 
 test-slow: .venv/installed-dev .venv/compiled
-	$(BIN)/pytest -m slow --numprocesses $(SLOW_TEST_WORKERS) --dist worksteal
+	$(call run_pytest,$(SLOW_TEST_WORKERS)) -m slow
+
+# Run it as root on an idle machine, so that no test skips.
+test-durations: .venv/installed-dev .venv/compiled
+	rm -f .venv/durations.tsv
+	$(call run_pytest,$(SLOW_TEST_WORKERS)) --record-durations .venv/durations.tsv
+	sort --key 3 .venv/durations.tsv | grep -v '^0\.[0-4]' >tests/durations.tsv
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check .

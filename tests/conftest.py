@@ -1,3 +1,4 @@
+import contextlib
 import inspect
 import os
 from pathlib import Path
@@ -5,16 +6,47 @@ from pathlib import Path
 import pytest
 import uvloop
 
+from tests.support.durations import read_durations, record_duration
+
 SLOW_DIRECTORIES = [Path(__file__).parent / name for name in ("end_to_end", "independent")]
+MAX_QUICK_SECONDS = 5
+# A slow test without a recorded duration starts early, because it may be long.
+DEFAULT_SLOW_SECONDS = 60
+
+# Otherwise each process that imports NumPy starts a thread per core, and these spin for a while.
+os.environ["OPENBLAS_NUM_THREADS"] = "1"
+
+
+def pytest_addoption(parser):
+    parser.addoption("--record-durations", type=Path, help="append each test's duration to a file")
 
 
 @pytest.hookimpl(tryfirst=True)
-def pytest_collection_modifyitems(items):
-    """A test that can skip needs root or a server, so it is not among the quick tests."""
+def pytest_collection_modifyitems(config, items):
+    """Mark the slow tests, and give parallel workers the longest tests first."""
+    durations = read_durations()
     for item in items:
-        is_in_slow_directory = any(map(item.path.is_relative_to, SLOW_DIRECTORIES))
-        if is_in_slow_directory or item.get_closest_marker("skipif"):
+        if item.get_closest_marker("slow") or is_slow_by_kind(item):
             item.add_marker("slow")
+            durations.setdefault(item.name, DEFAULT_SLOW_SECONDS)
+        elif durations.get(item.name, 0) > MAX_QUICK_SECONDS and not item.get_closest_marker(
+            "quick"
+        ):
+            item.add_marker("slow")
+    if hasattr(config, "workerinput"):
+        items.sort(key=lambda item: -durations.get(item.name, 0))
+
+
+def is_slow_by_kind(item):
+    """A test that can skip needs root or a server, so it is not among the quick tests."""
+    return item.get_closest_marker("skipif") or any(map(item.path.is_relative_to, SLOW_DIRECTORIES))
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_protocol(item):
+    path = item.config.getoption("record_durations")
+    with record_duration(path, item.name) if path else contextlib.nullcontext():
+        return (yield)
 
 
 @pytest.hookimpl(tryfirst=True)

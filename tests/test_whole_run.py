@@ -1,9 +1,12 @@
 """The one whole run among the quick tests. `end_to_end/` has the others."""
 
+import pytest
+
 from tests.support.command_line import run_stamphunt
 from tests.support.runs import Run
 
 
+@pytest.mark.quick
 def test_run_with_a_kill_goes_from_load_to_verdict(tmp_path):
     settings = {"duration": "4s", "faults": [{"at": "1s", "nodes": [0], "duration": "1s"}]}
     with Run(tmp_path).start_scenario(

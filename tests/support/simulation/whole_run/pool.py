@@ -1,5 +1,6 @@
 """Runs cases in processes of their own, which are forked from one that has the kernels loaded."""
 
+import contextlib
 import faulthandler
 import functools
 import gc
@@ -41,6 +42,7 @@ _MAX_CPU_SECONDS = 300
 _MAX_REAL_SECONDS = 1800
 _MAX_SEED_COUNT = 12
 _MAX_MEMORY_BYTES = 3 << 30
+_NICENESS = 10
 
 
 def run_cases(cases, removed_fix=None, process_count=1, output_directory=None):
@@ -129,7 +131,20 @@ def _name_process(record):
     return True
 
 
+def _lower_priority():
+    """Virtual time does not depend on the load, so tests in real time get the processor first.
+
+    With autogroups, niceness counts only within a session, and a session has a niceness of its own.
+    """
+    os.setsid()
+    os.nice(_NICENESS)
+    with contextlib.suppress(OSError):  # without root, Linux allows ten changes per second
+        Path("/proc/self/autogroup").write_text(str(_NICENESS))
+
+
 def _serve_request():
+    _lower_priority()
+    gc.disable()
     cases, removed_fix, process_count, output_directory = pickle.load(sys.stdin.buffer)
     # The coroutines of a killed process are never finished.
     warnings.simplefilter("ignore", RuntimeWarning)
@@ -143,7 +158,6 @@ def _serve_request():
     for name in (templates := html.load_template("report.html").environment).list_templates():
         templates.get_template(name)
     replace_address_hashes()
-    gc.disable()
     if removed_fix:
         removed_fix()
     pickle.dump(_run_in_children(cases, process_count, output_directory), sys.stdout.buffer)

@@ -1,0 +1,28 @@
+"""The recorded duration of each test, which `make test-durations` refreshes.
+
+A line has the elapsed seconds, the CPU seconds with child processes, and the test's name.
+The name has no path, so that a test keeps its duration when it moves to another file.
+"""
+
+import contextlib
+import os
+from pathlib import Path
+
+DURATIONS_PATH = Path(__file__).parents[1] / "durations.tsv"
+
+
+def read_durations(path=DURATIONS_PATH):
+    """Return the elapsed seconds by name. Of tests with the same name, the longest counts."""
+    rows = (line.split("\t") for line in path.read_text().splitlines())
+    return dict(sorted((name, float(seconds)) for seconds, _, name in rows))
+
+
+@contextlib.contextmanager
+def record_duration(path, name):
+    start_times = os.times()
+    yield
+    *cpu_seconds, seconds = (
+        end - start for start, end in zip(start_times, os.times(), strict=True)
+    )
+    with path.open("a") as stream:
+        stream.write(f"{seconds:.1f}\t{sum(cpu_seconds):.1f}\t{name}\n")
