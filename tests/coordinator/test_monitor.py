@@ -51,7 +51,7 @@ class Machines:
         self.fabric.networks["coordinator-0"].shut_down(notify_peers=True)
 
     async def start_coordinator(self):
-        context = self._create_context("coordinator", 0)
+        self.context = context = self._create_context("coordinator", 0)
         self.timeline = Timeline(context)
         await self.timeline.load()
         self.monitor = MachineMonitor(context, self.timeline)
@@ -256,3 +256,71 @@ def test_pauses_of_the_coordinator_are_no_outages_of_other_machines(tmp_path, pa
         assert (machines.list_events(), machines.timeline.health.stalls) == ([], {})
 
     SimulatedLoop().run_until_complete(pause_coordinator())
+
+
+async def isolate_coordinator(machines, seconds, cut_off_indexes):
+    """Those of `cut_off_indexes` also lose their contact with etcd."""
+    machines.fabric.blocked_links |= {(f"agent-{index}", "coordinator-0") for index in (1, 2)}
+    await asyncio.sleep(2)
+    for index in cut_off_indexes:
+        machines.change_report(index, contact_token="")
+    await asyncio.sleep(seconds - 2)
+    for index in cut_off_indexes:
+        machines.change_report(index, contact_token="1")
+    machines.fabric.blocked_links.clear()
+
+
+def list_server_events(machines):
+    events = (event for event in machines.timeline.get_events() if event.role == "server")
+    return sorted((event.action, event.index, event.end_seconds is None) for event in events)
+
+
+@pytest.mark.parametrize("seconds", [5, 60])
+@pytest.mark.parametrize("cut_off_indexes", [[0], [0, 2], [0, 1, 2]])
+def test_isolation_of_the_coordinator_is_a_fault_only_of_machines_that_were_cut_off(
+    simulate, seconds, cut_off_indexes
+):
+    async def check_machines(machines):
+        await asyncio.sleep(10)
+        await isolate_coordinator(machines, seconds, cut_off_indexes)
+        await asyncio.sleep(20)
+        assert list_server_events(machines) == [("unreachable", i, False) for i in cut_off_indexes]
+        for event in machines.timeline.get_events():
+            assert event.begin_seconds < 10 + MAX_UNNOTICED_OUTAGE_SECONDS + 0.1
+            assert 10 + seconds <= event.end_seconds < 10 + seconds + 4
+        assert machines.timeline.health.stalls == {}
+
+    simulate(check_machines)
+
+
+def test_confirmation_waits_for_a_machine_whose_silence_is_undecided(simulate):
+    async def check_machines(machines):
+        isolation = asyncio.create_task(isolate_coordinator(machines, 20, [0, 2]))
+        await asyncio.sleep(5)
+        await machines.monitor.refresh([2])
+        assert isolation.done()
+        assert ("unreachable", 2, False) in list_server_events(machines)
+
+    simulate(check_machines)
+
+
+def test_machine_that_stays_silent_after_an_isolation_is_unreachable(simulate):
+    async def check_machines(machines):
+        await isolate_coordinator(machines, 5, [0])
+        machines.fabric.blocked_links.add(("agent-2", "coordinator-0"))
+        await asyncio.sleep(15)
+        assert list_server_events(machines) == [("unreachable", 0, False), ("unreachable", 2, True)]
+
+    simulate(check_machines)
+
+
+@pytest.mark.parametrize(("token", "expected"), [("0", []), ("1", [("unreachable", 2, False)])])
+def test_outage_while_the_coordinator_is_down_is_a_fault(simulate, token, expected):
+    async def check_machines(machines):
+        machines.kill_coordinator()
+        await asyncio.sleep(20)
+        machines.change_report(2, contact_token=token)
+        await machines.start_coordinator()
+        assert list_server_events(machines) == expected
+
+    simulate(check_machines)

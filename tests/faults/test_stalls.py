@@ -107,6 +107,17 @@ def test_stall_soon_after_another_extends_a_window_that_begins_between_them():
     assert extend_deadline([counter], start=2.3, duration=1) == pytest.approx(4.3)
 
 
+def test_unconfirmed_stalls_beyond_the_limit_are_merged_and_not_dropped():
+    monitor, origin = StallMonitor(heal_window=1), time.monotonic() - 5000
+    monitor._counted_until = origin
+    for index in range(2000):
+        monitor._add_stall(origin + 2 * index, origin + 2 * index + 1)
+    first, *others = monitor.list_stalls()
+    assert first.age_seconds >= 5000
+    assert first.seconds == pytest.approx(2 * (2000 - len(others)) - 1)
+    assert len(others) < 1024
+
+
 def test_short_stall_is_named_only_with_indirect_errors():
     assert describe_stalls(0.042, 0) == describe_stalls(0.0, 443) == []
     assert "was stalled for 0.042 s" in describe_stalls(0.042, 443)[0]

@@ -46,7 +46,6 @@ async def serve_machine(
     metadata_monitor = MetadataMonitor(context.metadata)
     contact_monitor = MetadataMonitor(context.metadata)
     rollback_monitor = RollbackMonitor(context)
-    reports_contact = is_cluster and bool(context.spec.layout.script_shard_count)
     stall_monitor = StallMonitor(context.spec.contract.heal_window)
     _register_handlers(
         context,
@@ -56,7 +55,7 @@ async def serve_machine(
         processes,
         machine_incarnation,
         executor.get_late_exits,
-        (node_outages or contact_monitor).get_contact_token if reports_contact else str,
+        (node_outages or contact_monitor).get_contact_token if is_cluster else str,
         lambda: rollback_monitor.error,
     )
 
@@ -76,7 +75,7 @@ async def serve_machine(
         monitoring = (
             metadata_monitor.run() if is_cluster and has_servers else asyncio.Event().wait()
         )
-        probing = [contact_monitor.run()] if reports_contact and not node_outages else []
+        probing = [contact_monitor.run()] if is_cluster and not node_outages else []
         probing += [rollback_monitor.run()] if is_cluster else []
         await asyncio.gather(supervisor.start(processes), monitoring, *probing)
 
@@ -136,7 +135,11 @@ def _register_handlers(
             get_metadata_error(),
         )
 
-    AgentReporter(context, create_report)
+    def confirm_stalls(confirmed_incarnation: str, stall_number: int) -> None:
+        if confirmed_incarnation == incarnation:
+            stall_monitor.confirm_stalls(stall_number)
+
+    AgentReporter(context, create_report, confirm_stalls)
     register = context.network.register
     register(protocol.GET_CPU_USAGE, lambda *_: supervisor.get_cpu_usage())
     register(protocol.SELECT_DEAD_WRITERS, lambda ids, _: supervisor.select_dead_writers(ids))

@@ -30,13 +30,26 @@ class AgentReport(Struct):
     crashes: dict[str, Crash]  # by process name
     configuration_error: str  # the first that a process reported
     unkillable_processes: list[str] = []  # alive after SIGKILL, as in a call on a hung mount
-    stalls: list[Stall] = []  # the recent ones
+    stalls: list[Stall] = []  # the recent ones, and those that are not confirmed
     # Changes when the machine restarts, but not when a run is stopped and resumed.
     machine_incarnation: str = ""
-    # Changes with each gap in the machine's contact with etcd. Empty during a gap, and unless a
-    # cluster runs scripted files.
+    # Changes with each gap in the machine's contact with etcd. Empty during a gap, and in a
+    # local run.
     contact_token: str = ""
     metadata_error: str = ""  # set if etcd has lost a change of this machine
+
+
+class ReportRequest(Struct, frozen=True):
+    sent_seconds: float  # on the coordinator's clock
+    # An agent's incarnation and the number of a stall. The log has all of its earlier stalls.
+    confirmed_stall: tuple[str, int] = ("", 0)
+
+
+class Heartbeat(Struct, frozen=True, array_like=True):
+    machine_index: int
+    is_report_current: bool  # of the last report
+    request_seconds: float  # `ReportRequest.sent_seconds` of that report
+    age_seconds: float  # of that report
 
 
 class CpuUsage(Struct):
@@ -50,9 +63,11 @@ class FaultRequest(Struct):
     server: str  # a name, an index or "metadata"
 
 
-GET_REPORT: Method[None, AgentReport] = Method("agent.get_report", None, AgentReport)
-# From an agent, without a reply: its machine index, and whether its last report is still current.
-HEARTBEAT: Method[tuple[int, bool], None] = Method("agent.heartbeat", tuple[int, bool], None)
+GET_REPORT: Method[ReportRequest, AgentReport] = Method(
+    "agent.get_report", ReportRequest, AgentReport
+)
+# From an agent, without a reply.
+HEARTBEAT: Method[Heartbeat, None] = Method("agent.heartbeat", Heartbeat, None)
 GET_CPU_USAGE: Method[None, CpuUsage] = Method("agent.get_cpu_usage", None, CpuUsage)
 SELECT_DEAD_WRITERS: Method[list[int], list[int]] = Method(
     "agent.select_dead_writers", list[int], list[int]

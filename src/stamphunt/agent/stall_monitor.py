@@ -25,7 +25,8 @@ _OPERATIONS_PER_HEAL_WINDOW = 50
 _MIN_TOLERANCE_SECONDS = 0.04
 _MAX_TOLERANCE_SECONDS = 1.0
 _MAX_INTERVAL_SECONDS = 0.25  # between two operations
-_REPORTED_SECONDS = 30.0  # for how long after its end a stall is listed
+_REPORTED_SECONDS = 30.0  # for how long after its end a confirmed stall is listed
+_MAX_RECORD_COUNT = 1024
 _MAX_WATCHED_PROCESSES = 32
 _BLOCK = bytes(4096)
 
@@ -37,16 +38,26 @@ class _StallRecord:
     seconds: float
 
 
+def get_detection_seconds(heal_window: float) -> float:
+    """Return how far back a new report can add stalled time: by a sample, and by a merge."""
+    return _MAX_INTERVAL_SECONDS + _get_tolerance(heal_window)
+
+
+def _get_tolerance(heal_window: float) -> float:
+    tolerance = heal_window / _OPERATIONS_PER_HEAL_WINDOW
+    return min(max(tolerance, _MIN_TOLERANCE_SECONDS), _MAX_TOLERANCE_SECONDS)
+
+
 class StallMonitor:
     def __init__(self, heal_window: float) -> None:
-        tolerance = heal_window / _OPERATIONS_PER_HEAL_WINDOW
-        self._tolerance = min(max(tolerance, _MIN_TOLERANCE_SECONDS), _MAX_TOLERANCE_SECONDS)
+        self._tolerance = _get_tolerance(heal_window)
         self._interval = min(self._tolerance, _MAX_INTERVAL_SECONDS)
         self._lock = threading.Lock()
         self._closed = threading.Event()
         self._overdue_at: dict[str, float] = {}  # by resource, for the running operations
         self._counted_until = 0.0
-        self._records = deque[_StallRecord](maxlen=int(_REPORTED_SECONDS / self._tolerance))
+        self._records = deque[_StallRecord]()
+        self._confirmed_number = 0
 
     def watch_scheduler(self) -> None:
         threading.Thread(target=self._repeat_sleep, daemon=True).start()
@@ -67,15 +78,21 @@ class StallMonitor:
     def close(self) -> None:
         self._closed.set()
 
+    def confirm_stalls(self, number: int) -> None:
+        """The coordinator no longer needs the stalls before `number`."""
+        self._confirmed_number = max(self._confirmed_number, number)
+
     def list_stalls(self) -> list[Stall]:
         """Include the operations that are overdue at this moment."""
         with self._lock:
-            now = self._count_overdue_time()
-            return [
-                Stall(record.number, now - record.began_at, record.seconds)
-                for record in self._records
-                if now < record.began_at + record.seconds + _REPORTED_SECONDS
-            ]
+            now, records = self._count_overdue_time(), self._records
+            while (
+                records
+                and records[0].number < self._confirmed_number
+                and records[0].began_at + records[0].seconds + _REPORTED_SECONDS < now
+            ):
+                records.popleft()
+            return [Stall(item.number, now - item.began_at, item.seconds) for item in records]
 
     def _repeat_sleep(self) -> None:
         while not self._closed.is_set():
@@ -132,6 +149,11 @@ class StallMonitor:
         else:
             number = last.number + 1 if last else 0
             self._records.append(_StallRecord(number, began_at, now - began_at))
+        if len(self._records) > _MAX_RECORD_COUNT:  # the time between the two counts as stalled
+            first, second = self._records.popleft(), self._records[0]
+            if first.number >= self._confirmed_number:
+                second.seconds += second.began_at - first.began_at
+                second.began_at = first.began_at
 
 
 def _read_wait_seconds(pid: int) -> float:

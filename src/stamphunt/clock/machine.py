@@ -27,6 +27,10 @@ def read_raw_time() -> int:
     return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
 
 
+def read_boot_id() -> str:
+    return _BOOT_ID_PATH.read_text()
+
+
 class ClockSimulation(Struct, kw_only=True, forbid_unknown_fields=True):
     """A non-decreasing function of the raw time. Times and durations are in nanoseconds."""
 
@@ -79,6 +83,6 @@ def create_machine_clock(context: NodeContext, role: Role) -> MachineClock:
         )
     # Virtual machines that were restored from one snapshot have the same boot ID.
     machine_index = 0 if is_local else spec.machine_indexes[role][context.index]
-    name = f"{_BOOT_ID_PATH.read_text()} {machine_index} {context.name if simulation else ''}"
+    name = f"{read_boot_id()} {machine_index} {context.name if simulation else ''}"
     clock_id = xxhash.xxh3_64_intdigest(name.encode()) >> 1 | 1
     return MachineClock(clock_id, is_local and not path, simulation)

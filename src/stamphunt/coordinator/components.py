@@ -2,6 +2,7 @@
 
 from stamphunt.audit.auditor import Auditor
 from stamphunt.audit.evidence.investigator import Investigator
+from stamphunt.coordinator.fault_log import FaultLogWriter
 from stamphunt.coordinator.load_recorder import LoadRecorder
 from stamphunt.coordinator.monitor import MachineMonitor
 from stamphunt.coordinator.scripted_files import ScriptedFiles
@@ -31,6 +32,7 @@ class Components:
         self.target = target = TargetControl(context)
         self.monitor = MachineMonitor(context, timeline)
         timeline.on_refresh = self.monitor.refresh
+        self.fault_log = FaultLogWriter(context, timeline, self.monitor.reports, journal)
         self.watchdog = Watchdog(context, history)
         self.injector = FaultInjector(context, timeline, history)
         self.reaper = WriterReaper(context, history, target, timeline)

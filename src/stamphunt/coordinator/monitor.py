@@ -1,10 +1,15 @@
 """The coordinator's view of the machines: enters crashes and outages in the fault timeline.
 
 It fetches a report when the agent announces a change or misses a heartbeat, and for a confirmation.
+
+While it hears no other machine and cannot reach etcd, it is *isolated*, and a machine's silence
+proves nothing. Such a machine had an outage only if it later reports a gap in its own contact with
+etcd. The same holds after a pause or a restart of the coordinator.
 """
 
 import asyncio
 import contextlib
+import math
 import secrets
 from collections import OrderedDict
 from collections.abc import Collection
@@ -14,8 +19,10 @@ from msgspec import Struct
 
 from stamphunt.agent import protocol
 from stamphunt.agent.processes import Process, get_machine_index, list_processes
-from stamphunt.agent.protocol import AgentReport, CpuUsage
+from stamphunt.agent.protocol import AgentReport, CpuUsage, Heartbeat
+from stamphunt.clock.samples import MAX_DRIFT
 from stamphunt.coordinator.contact_gaps import ContactGaps
+from stamphunt.coordinator.machine_reports import MachineReports, StallBounds
 from stamphunt.faults.timeline import Timeline
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.stored_value import StoredValue
@@ -29,6 +36,8 @@ from stamphunt.runtime.tasks import gather_results
 from stamphunt.targets.server_registry import ServerRegistry
 from stamphunt.transport.method import Method, Request, Response, RpcError
 
+OUTAGE_ACTIONS = "crash", "unreachable", "metadata_outage"  # one of each node can be open
+
 _INJECTION_TIMEOUT_SECONDS = 30.0
 _STARTUP_POLL_SECONDS = 0.05
 _MAX_STARTUP_CRASHES = 5
@@ -39,6 +48,9 @@ _REPORT_TIMEOUT_SECONDS = (
 )
 _MAX_REPLY_SECONDS = 0.125
 _RETRY_DELAY_SECONDS = 0.5
+_MAX_HEARTBEAT_DELAY_SECONDS = 0.4  # beyond it, a new report restores the relation of the clocks
+_MAX_CONTACT_GAP_SECONDS = _MAX_SILENCE_SECONDS + _MAX_REPLY_SECONDS
+_RECONNECT_SECONDS = 6.0  # after an isolation: TCP's retransmissions have backed off
 _STATES_PREFIX = "timeline/machines/"
 
 _Node = tuple[Role, int]
@@ -58,7 +70,7 @@ class _MachinePoll(Struct):
 
     event_ids: list[str]
     state: _MachineState
-    is_saved: asyncio.Event
+    fetches: list[asyncio.Event]  # set once it is saved
     has_report: bool
     outage_ids: list[str]  # the events of its servers, if the whole machine is or was down
 
@@ -84,6 +96,8 @@ class MachineMonitor:
             if process.is_service and process.role == "server"
         }
         self._contact_gaps = ContactGaps(context, timeline)
+        self.reports = MachineReports(context.spec)
+        self._is_cluster = len(self._machine_indexes) > 1
         self._reports: dict[int, AgentReport] = {}
         self._answering_machines: set[int] = set()  # at their last poll
         self._saved_machines: set[int] = set()  # whose first report is durable
@@ -97,16 +111,21 @@ class MachineMonitor:
         # These two are by machine, and on the clock of `_get_observed_time`.
         self._contact_times: dict[int, float] = {}
         self._short_outage_seconds = [0.0 for _ in self._machine_indexes]  # in total
+        # These two are on the same clock: the last contact with another machine or with etcd, and
+        # the last time that it was too long ago.
+        self._last_contact_time = 0.0
+        self._isolated_time = -math.inf
+        self._saved_seconds = timeline.get_saved_time()
         self._open_events: dict[_Node, str] = {
             (event.role, event.index): event.id
             for event in timeline.get_open_events()
-            if event.action in ("crash", "unreachable", "metadata_outage")
+            if event.action in OUTAGE_ACTIONS
             if event.role != "machine"
             if any((event.role, event.index) in nodes for nodes in self._nodes)
         }
         self.errors: dict[int, str] = dict.fromkeys(self._machine_indexes, "not contacted yet")
         self.is_starting = True  # machines that have not come up yet are no faults
-        context.network.register(protocol.HEARTBEAT, lambda item, _: self._handle_heartbeat(*item))
+        context.network.register(protocol.HEARTBEAT, lambda item, _: self._handle_heartbeat(item))
 
     async def run(self) -> None:
         followers = map(self._follow_machine, self._machine_indexes)
@@ -218,8 +237,19 @@ class MachineMonitor:
             item for items in await asyncio.gather(*map(call_agent, reachable)) for item in items
         ]
 
-    def _handle_heartbeat(self, index: int, is_report_current: bool) -> None:
+    def _handle_heartbeat(self, heartbeat: Heartbeat) -> None:
+        index, is_current = heartbeat.machine_index, heartbeat.is_report_current
+        self._record_contact(index, is_current)
+        if is_current:
+            self.reports.apply_heartbeat(index, heartbeat.request_seconds, heartbeat.age_seconds)
+            delay = self._timeline.get_time() - heartbeat.request_seconds - heartbeat.age_seconds
+            if delay + heartbeat.age_seconds * MAX_DRIFT > _MAX_HEARTBEAT_DELAY_SECONDS:
+                self._is_fetch_due[index].set()
+
+    def _record_contact(self, index: int, is_report_current: bool) -> None:
         self._contact_times[index] = self._get_observed_time()
+        if index:
+            self._last_contact_time = self._contact_times[index]
         self._heartbeat_times[index] = self._get_time()
         self._heartbeat_times.move_to_end(index)
         if not is_report_current:
@@ -234,6 +264,14 @@ class MachineMonitor:
             self._last_check_time, self._check_count = self._get_time(), self._check_count + 1
             while times and next(iter(times.values())) < self._get_time() - _MAX_SILENCE_SECONDS:
                 self._is_fetch_due[times.popitem(last=False)[0]].set()
+            now = self._get_observed_time()
+            if self._saved_seconds != self._timeline.get_saved_time():  # etcd has answered
+                self._saved_seconds, self._last_contact_time = self._timeline.get_saved_time(), now
+            if self._is_cluster and now - self._last_contact_time > _MAX_CONTACT_GAP_SECONDS:
+                self._isolated_time = now
+
+    def _was_isolated(self, seconds: float = _CHECK_INTERVAL_SECONDS) -> bool:
+        return self._get_observed_time() - self._isolated_time <= seconds
 
     def _get_observed_time(self) -> float:
         """Return seconds that leave out the delays of this process, which are no outages."""
@@ -267,7 +305,8 @@ class MachineMonitor:
                 if poll.has_report and index in self._answering_machines:
                     self._saved_machines.add(index)
                     self.errors.pop(index, None)
-                poll.is_saved.set()
+                for fetch in poll.fetches:
+                    fetch.set()
 
         await gather_results([self._poll_machine(index, state, polls), save_polls(state)])
 
@@ -275,49 +314,82 @@ class MachineMonitor:
         self, index: int, state: _MachineState, polls: asyncio.Queue[_MachinePoll]
     ) -> NoReturn:
         name, is_due = ProcessKind.AGENT.get_name(index), self._is_fetch_due[index]
+        fetches: list[asyncio.Event] = []
+        silent_seconds = math.inf  # since when its silence is undecided
+        is_repeated = False
         while True:
             is_due.clear()
-            fetch, self._next_fetches[index] = self._next_fetches[index], asyncio.Event()
+            fetches.append(self._next_fetches[index])
+            self._next_fetches[index] = asyncio.Event()
             request_time = self._get_observed_time()
             contact_time = self._contact_times.get(index, request_time)
+            request = self.reports.create_request(index, self._timeline.get_time())
+            report: AgentReport | RpcError
             try:
                 report = await self._context.network.call(
-                    name, protocol.GET_REPORT, None, _REPORT_TIMEOUT_SECONDS
+                    name, protocol.GET_REPORT, request, _REPORT_TIMEOUT_SECONDS
                 )
             except RpcError as error:
+                report = error
+            now = self._timeline.get_time()
+            own_delay = now - request.sent_seconds - (self._get_observed_time() - request_time)
+            # A pause of this process makes a timeout meaningless, and the ages in a reply too.
+            if is_repeated := own_delay > _MAX_SILENCE_SECONDS and not is_repeated:
+                continue
+            if isinstance(report, RpcError):
                 self._answering_machines.discard(index)
                 if self.is_starting or index not in self.errors:
-                    self.errors[index] = str(error)
+                    self.errors[index] = str(report)
                 nodes = set() if self.is_starting else self._nodes[index]
-                event_ids = self._check_contact(index, state, "") if nodes else []
-                event_ids += self._begin_events("unreachable", nodes)
-                outage_ids = self._list_server_events(nodes)
-                polls.put_nowait(_MachinePoll(event_ids, state, fetch, False, outage_ids))
+                silent_seconds = min(silent_seconds, now) if nodes else math.inf
+                is_undecided = index and self._was_isolated(_RECONNECT_SECONDS)
+                if not is_undecided or nodes <= self._open_events.keys():
+                    event_ids = self._check_contact(index, state, "") if nodes else []
+                    event_ids += self._begin_events(index, "unreachable", nodes, silent_seconds)
+                    outage_ids = self._list_server_events(nodes)
+                    polls.put_nowait(_MachinePoll(event_ids, state, fetches, False, outage_ids))
+                    fetches, silent_seconds = [], math.inf
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
-            else:
-                if report.metadata_error:
-                    machine_name = self._context.spec.machine_names[index]
-                    raise ConfigurationError(f"machine {machine_name}: {report.metadata_error}")
-                outage_seconds = self._measure_outage(index, contact_time, request_time)
-                event_ids = self._check_contact(index, state, report.contact_token)
-                self._handle_heartbeat(index, is_report_current=True)
-                self._answering_machines.add(index)
-                if index in self._saved_machines:
-                    self.errors.pop(index, None)
-                restarted = self._select_restarted_nodes(index, state, report)
-                event_ids += self._apply_report(index, state, report, restarted, outage_seconds)
-                event_ids += self._contact_gaps.apply_poll(index, has_gap=False)  # for new events
-                counts = {name: crash.count for name, crash in report.crashes.items()}
-                state = _MachineState(
-                    report.incarnation, report.machine_incarnation, counts, report.contact_token
-                )
-                outage_ids = self._list_server_events(restarted)
-                polls.put_nowait(_MachinePoll(event_ids, state, fetch, True, outage_ids))
-                # The event of a crash that is already over ends with the next, unchanged report.
-                has_open_events = self._open_events.keys() & self._nodes[index]
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(_RETRY_DELAY_SECONDS if has_open_events else None):
-                        await is_due.wait()
+                continue
+            if report.metadata_error:
+                machine_name = self._context.spec.machine_names[index]
+                raise ConfigurationError(f"machine {machine_name}: {report.metadata_error}")
+            outage_seconds = self._measure_outage(index, contact_time, request_time)
+            event_ids = self._check_contact(index, state, report.contact_token)
+            self._record_contact(index, is_report_current=True)
+            self._answering_machines.add(index)
+            if index in self._saved_machines:
+                self.errors.pop(index, None)
+            restarted = self._select_restarted_nodes(index, state, report)
+            cut_off = self._nodes[index] if self._had_hidden_outage(index, state, report) else set()
+            event_ids += self._begin_events(index, "unreachable", cut_off, silent_seconds)
+            outage_ids = self._list_server_events(cut_off)
+            self._record_stalls(index, state, report, outage_seconds)
+            lasting = cut_off if not index and not report.contact_token else set()
+            event_ids += self._apply_report(index, state, report, restarted, lasting)
+            self.reports.apply_report(index, request, report, now)
+            event_ids += self._contact_gaps.apply_poll(index, has_gap=False)  # for new events
+            counts = {name: crash.count for name, crash in report.crashes.items()}
+            state = _MachineState(
+                report.incarnation, report.machine_incarnation, counts, report.contact_token
+            )
+            outage_ids += self._list_server_events(restarted)
+            polls.put_nowait(_MachinePoll(event_ids, state, fetches, True, outage_ids))
+            fetches, silent_seconds = [], math.inf
+            # The event of a crash that is already over ends with the next, unchanged report.
+            has_open_events = self._open_events.keys() & self._nodes[index]
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_RETRY_DELAY_SECONDS if has_open_events else None):
+                    await is_due.wait()
+
+    def _had_hidden_outage(self, index: int, previous: _MachineState, report: AgentReport) -> bool:
+        """Return whether the machine lost contact with etcd while this process could not watch."""
+        if not self._is_cluster or previous.incarnation != report.incarnation:
+            return False
+        unwatched_seconds = self._timeline.get_time() - self.reports.get_reported_time(index)
+        is_unwatched = unwatched_seconds > _MAX_SILENCE_SECONDS + _REPORT_TIMEOUT_SECONDS
+        has_gap = not report.contact_token or report.contact_token != previous.contact_token
+        return has_gap and (is_unwatched or (not index and self._was_isolated(_RECONNECT_SECONDS)))
 
     def _list_server_events(self, nodes: set[_Node]) -> list[str]:
         return [self._open_events[node] for node in sorted(nodes) if node[0] == "server"]
@@ -341,28 +413,40 @@ class MachineMonitor:
         has_contact = previous.incarnation is None or token == previous.contact_token != ""
         return self._contact_gaps.apply_poll(index, not (has_contact or is_recorded))
 
+    def _record_stalls(
+        self, index: int, previous: _MachineState, report: AgentReport, outage_seconds: float
+    ) -> None:
+        stalls = {
+            f"{report.incarnation}-{stall.number}": (stall.age_seconds, stall.seconds)
+            for stall in report.stalls
+        }
+        stall_id, now = f"outage-{secrets.token_hex(6)}", self._timeline.get_time()
+        begin_seconds = now
+        self._short_outage_seconds[index] += outage_seconds
+        # The contract's windows already have a margin of MAX_UNNOTICED_OUTAGE_SECONDS.
+        exceeds_margin = self._short_outage_seconds[index] > protocol.MAX_UNNOTICED_OUTAGE_SECONDS
+        if outage_seconds and exceeds_margin:
+            stalls[stall_id], begin_seconds = (outage_seconds, outage_seconds), now - outage_seconds
+        self._timeline.record_stalls(index, stalls)
+        # While a run is stopped, no agent measures stalls. Only the run clock stands still then.
+        if index not in self._reports and previous.incarnation not in (None, report.incarnation):
+            begin_seconds = -math.inf
+        if begin_seconds < now:
+            begin = begin_seconds, begin_seconds
+            self.reports.add_stall(StallBounds(stall_id, index, begin, (now, now)))
+
     def _apply_report(
         self,
         index: int,
         previous: _MachineState,
         report: AgentReport,
         restarted: set[_Node],
-        outage_seconds: float,
+        cut_off: set[_Node],
     ) -> list[str]:
         """Return the IDs of the changed events."""
-        affected = set(restarted)
+        affected = restarted | cut_off
         self._reports[index] = report
-        stalls = {
-            f"{report.incarnation}-{stall.number}": (stall.age_seconds, stall.seconds)
-            for stall in report.stalls
-        }
-        self._short_outage_seconds[index] += outage_seconds
-        # The contract's windows already have a margin of MAX_UNNOTICED_OUTAGE_SECONDS.
-        exceeds_margin = self._short_outage_seconds[index] > protocol.MAX_UNNOTICED_OUTAGE_SECONDS
-        if outage_seconds and exceeds_margin:
-            stalls[f"outage-{secrets.token_hex(6)}"] = outage_seconds, outage_seconds
-        self._timeline.record_stalls(index, stalls)
-        event_ids = self._begin_events("crash", affected)
+        event_ids = self._begin_events(index, "crash", restarted)
         earlier_counts = previous.crash_counts if previous.incarnation == report.incarnation else {}
         for name, crash in report.crashes.items():
             if crash.is_down or earlier_counts.get(name) != crash.count:
@@ -374,9 +458,8 @@ class MachineMonitor:
                 action = "metadata_outage" if name == METADATA_PROCESS else "crash"
                 process = self._processes.get(name)
                 is_checker = process and process.role == "client" and not process.is_service
-                event_ids += self._begin_events(
-                    action, nodes, CHECKER_PROCESS_DETAIL if is_checker else ""
-                )
+                detail = CHECKER_PROCESS_DETAIL if is_checker else ""
+                event_ids += self._begin_events(index, action, nodes, detail=detail)
         for node in (self._nodes[index] & self._open_events.keys()) - affected:
             event_ids.append(event_id := self._open_events.pop(node))
             self._timeline.close_event(event_id)
@@ -402,9 +485,16 @@ class MachineMonitor:
         process = self._processes[process_name]
         return set() if process.kind == "scanner" else {(process.role, process.node_index)}
 
-    def _begin_events(self, action: str, nodes: set[_Node], detail: str = "") -> list[str]:
-        """Return the IDs of the changed events."""
-        event_ids = []
+    def _begin_events(
+        self,
+        machine_index: int,
+        action: str,
+        nodes: set[_Node],
+        begin_seconds: float = math.inf,
+        detail: str = "",
+    ) -> list[str]:
+        """Return the IDs of the changed events. They begin at `begin_seconds` or now."""
+        event_ids, age_seconds = [], max(self._timeline.get_time() - begin_seconds, 0.0)
         for node in () if detail else nodes & self._open_events.keys():
             if (
                 open_event := self._timeline.get_event(self._open_events[node])
@@ -416,7 +506,10 @@ class MachineMonitor:
                 action=action,
                 role=role,
                 index=index,
-                age_seconds=protocol.MAX_UNNOTICED_OUTAGE_SECONDS * (role == "coordinator"),
+                age_seconds=max(
+                    age_seconds, protocol.MAX_UNNOTICED_OUTAGE_SECONDS * (role == "coordinator")
+                ),
+                earliest_seconds=self.reports.get_watermark(machine_index),
                 planned=False,
                 detail=detail,
                 confirmed=action == "crash",

@@ -57,6 +57,7 @@ class Activity(Enum):
 
     WATCHDOG = auto()
     FAULTS_AND_FINDINGS = auto()
+    FAULT_LOG = auto()
     LOAD_CONTROL = auto()
     RECHECKS = auto()
     LATE_WRITERS = auto()
@@ -73,12 +74,18 @@ def _list_steps(first: Step, last: Step) -> list[Step]:
 _ACTIVITY_STEPS = {
     Activity.WATCHDOG: _list_steps(Step.CHECK_JOURNAL, Step.JUDGE_PROBES),
     Activity.FAULTS_AND_FINDINGS: _list_steps(Step.CREATE_FILES, Step.JUDGE_PROBES),
+    Activity.FAULT_LOG: _list_steps(Step.CREATE_FILES, Step.JUDGE_PROBES),
     Activity.LOAD_CONTROL: _list_steps(Step.CONNECT_CLIENTS, Step.DRAIN),
     Activity.RECHECKS: _list_steps(Step.LOAD, Step.CLOSE_WRITERS),
     Activity.LATE_WRITERS: _list_steps(Step.HEAL, Step.AUDIT),
     Activity.FINAL_AUDIT: _list_steps(Step.HEAL, Step.AUDIT),
 }
-_VERIFY_ACTIVITIES = {Activity.WATCHDOG, Activity.LATE_WRITERS, Activity.FINAL_AUDIT}
+_VERIFY_ACTIVITIES = {
+    Activity.WATCHDOG,
+    Activity.FAULT_LOG,
+    Activity.LATE_WRITERS,
+    Activity.FINAL_AUDIT,
+}
 
 # The phase that a step begins. It is saved before the step has any effect.
 _PHASES: dict[Step, RunPhase] = {

@@ -156,6 +156,8 @@ class StepRunner:
                     await self._finish_audit()
                 if self._machine.job == "verify" and self._evidence.can_pass():
                     await self._record_complete_audit()  # only now has it read the probe file
+                if step == Step.JUDGE_PROBES:
+                    await components.fault_log.flush()
             case Step.PROBE:
                 await self._probe_store()
             case Step.AUDIT_PROBES:
@@ -178,6 +180,8 @@ class StepRunner:
                 samples = components.reply_times.sample_clocks()
                 async with run_in_background(components.collector.run(), positions, samples):
                     await components.injector.run()
+            case Activity.FAULT_LOG:
+                await components.fault_log.run()
             case Activity.LOAD_CONTROL:
                 await self._load.run()
             case Activity.RECHECKS:

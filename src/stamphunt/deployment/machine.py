@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 from msgspec import json
 from xxhash import xxh3_64_intdigest
 
+from stamphunt.clock.machine import read_boot_id
 from stamphunt.deployment.cluster_file import Cluster
 from stamphunt.metadata.machine_changes import MachineChanges
 from stamphunt.metadata.remote import RemoteStore
@@ -20,8 +21,6 @@ from stamphunt.transport.network import Network
 if TYPE_CHECKING:
     from stamphunt.metadata.etcd import EtcdStore
 
-_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
-
 
 @dataclass(frozen=True, kw_only=True)
 class MachineRun:
@@ -31,7 +30,7 @@ class MachineRun:
     credentials: Credentials
     cluster: Cluster | None  # None in a local run
     is_verify: bool = False  # only audit again
-    incarnation: str = field(default_factory=_BOOT_ID_PATH.read_text)  # of this machine
+    incarnation: str = field(default_factory=read_boot_id)  # of this machine
 
     def create_context(self, name: str, disk: Disk, source_name: str | None) -> NodeContext:
         """Connections of a local run start at the address of process `source_name`.

@@ -74,7 +74,7 @@ def run_node(
                 if latest and latest != announced:
                     spec = announcer.read_spec(latest)
                     has_scripted_files = bool(spec.layout.script_shard_count)
-                if latest and has_scripted_files:
+                if latest and (latest.is_running or has_scripted_files):
                     announcer.read_announcement()  # only a read proves contact with a quorum
                     outages.record_answer()
             except ConfigurationError as error:

@@ -25,11 +25,13 @@ from stamphunt.faults.links.rules import is_emulated_metadata_fault, list_order_
 from stamphunt.faults.protocol import (
     END_FAULTS,
     GET_CAPABILITIES,
+    GET_FAULT_AGES,
     GET_SET_STATUS,
     HAS_UNFINISHED_FAULTS,
     POLL_SECONDS,
     REPORT_TRIGGER,
     RUN_FAULT,
+    FaultAges,
     FaultError,
     FaultMechanism,
     FaultOrder,
@@ -55,6 +57,7 @@ logger = logging.getLogger(__name__)
 _MAINTENANCE_INTERVAL_SECONDS = 0.25
 _UNDO_RETRY_DELAYS_SECONDS = (0.5, 1.0, 2.0, 4.0)
 _MAX_UNDO_RETRY_SECONDS = 60.0  # no further attempt starts after this, as when a hook hangs
+_MAX_ENDED_COUNT = 1024  # of the faults whose times a coordinator can ask for
 
 
 class _Record(Struct):
@@ -66,6 +69,7 @@ class _Record(Struct):
 class _Fault:
     record: _Record
     changed: asyncio.Event = field(default_factory=asyncio.Event)
+    applied_at: float | None = None
 
 
 def has_unfinished_faults(machine_directory: Path) -> bool:
@@ -113,6 +117,7 @@ class FaultExecutor:
         self._lacks_hooks = context.is_verify and not has_services and host_config.path is None
         self._actions = {role: self._spec.scenario.get_fault_actions(role) for role in ROLES}
         self._faults: dict[str, _Fault] = {}  # until their file says that they have ended
+        self._ended_times: dict[str, tuple[float, float]] = {}  # when it was applied, and undone
         self._tasks = TaskSet()
         self._start_task: asyncio.Task[None] | None = None
         self._is_closing = False
@@ -127,6 +132,7 @@ class FaultExecutor:
             HAS_UNFINISHED_FAULTS,
             lambda *_: asyncio.to_thread(has_unfinished_faults, context.machine_directory),
         )
+        context.network.register(GET_FAULT_AGES, lambda fault_id, _: self._get_ages(fault_id))
         context.network.register(GET_SET_STATUS, lambda servers, _: self._query_set_status(servers))
         context.network.register(
             GET_CAPABILITIES,
@@ -243,6 +249,10 @@ class FaultExecutor:
                     await fault.changed.wait()
         return fault.record.status
 
+    def _get_ages(self, fault_id: str) -> FaultAges | None:
+        times, now = self._ended_times.get(fault_id), time.monotonic()
+        return FaultAges(now - times[0], now - times[1]) if times else None
+
     def _check_order(self, order: FaultOrder) -> None:
         """Accept only what `check_faults` has covered."""
         fault, role = order.settings, order.settings.role
@@ -338,6 +348,11 @@ class FaultExecutor:
             exc_info=None if isinstance(error, FaultError | OSError) else error,
         )
         fault.record.status = structs.replace(status, state=state, error=text)
+        fault.applied_at = fault.applied_at or time.monotonic()
+        if state == "ended":
+            self._ended_times[order.id] = fault.applied_at, time.monotonic()
+            if len(self._ended_times) > _MAX_ENDED_COUNT:
+                del self._ended_times[next(iter(self._ended_times))]
         fault.changed.set()
         fault.changed.clear()
         try:

@@ -1,16 +1,19 @@
 """Records each fault in the timeline, orders it from its agent, and follows it to its end."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import random
 from collections.abc import Awaitable, Coroutine, Sequence
 from typing import Any
 
+from stamphunt.clock.samples import bound_past_time
 from stamphunt.faults.actions.partition import list_colocated_servers
 from stamphunt.faults.generator.state import PlannedFault
 from stamphunt.faults.links.rules import list_order_machines
 from stamphunt.faults.protocol import (
+    GET_FAULT_AGES,
     HAS_UNFINISHED_FAULTS,
     POLL_SECONDS,
     RUN_FAULT,
@@ -18,7 +21,7 @@ from stamphunt.faults.protocol import (
     FaultState,
     FaultStatus,
 )
-from stamphunt.faults.timeline import Timeline
+from stamphunt.faults.timeline import FaultTimes, Timeline
 from stamphunt.model.fault_event import (
     CHECKER_PROCESS_DETAIL,
     COLOCATED_SUFFIX,
@@ -39,6 +42,7 @@ logger = logging.getLogger(__name__)
 _CHECK_INTERVAL_SECONDS = 0.05
 _RETRY_DELAY_SECONDS = 0.2
 _UNDO_POLL_SECONDS = 1.0
+_AGES_TIMEOUT_SECONDS = 1.0
 _SILENT_AGENT_TIMEOUT_SECONDS = 30.0
 _FINAL_STATES = ("ended", "stuck")
 _STATE_ORDER: tuple[FaultState, ...] = ("applying", "active", "stuck", "ended")
@@ -196,6 +200,8 @@ class FaultFollower:
         if event and await self._follow_order(event, event_ids) == "stuck":
             # The event stays open: the heal window of a node that is not back must not start.
             self._wait_deadlines[event_id] = -math.inf
+            for item in event_ids:
+                timeline.times[item].earliest_end = math.inf
             return
         ending = asyncio.gather(*map(timeline.end_event, event_ids))
         self._changed.set()
@@ -214,6 +220,7 @@ class FaultFollower:
         machines = list_order_machines(self._spec, order, self._has_services)
         statuses = dict.fromkeys(machines, FaultStatus())
         polls: dict[int, asyncio.Task[FaultStatus | None]] = {}
+        times = {machine: FaultTimes() for machine in machines}
         silent: set[int] = set()
         answered: set[int] = set()
         status = FaultStatus()
@@ -221,8 +228,9 @@ class FaultFollower:
             while status.state not in _FINAL_STATES:
                 for machine, known in statuses.items():
                     if machine not in polls and known.state not in _FINAL_STATES:
+                        last_status = known if machine in answered else None
                         polls[machine] = asyncio.create_task(
-                            self._poll_agent(machine, order, known if machine in answered else None)
+                            self._poll_agent(machine, order, last_status, times[machine])
                         )
                 done, _ = await asyncio.wait(polls.values(), return_when=asyncio.FIRST_COMPLETED)
                 for machine in [machine for machine, task in polls.items() if task in done]:
@@ -239,11 +247,19 @@ class FaultFollower:
                     self._undelivered_ids.discard(order.id)
                 remaining = [item for machine, item in statuses.items() if machine not in lost]
                 previous, status = status, _merge_statuses(remaining or [status])
+                self._record_times(event_ids, list(times.values()))
                 await self._record_status(event_ids, previous, status)
         finally:
             for task in polls.values():
                 task.cancel()
         return status.state
+
+    def _record_times(self, event_ids: list[str], machines: list[FaultTimes]) -> None:
+        """A fault on several machines begins with the first of them, and ends with the last."""
+        for times in (self._timeline.times[event_id] for event_id in event_ids):
+            times.latest_begin = min(times.latest_begin, *(item.latest_begin for item in machines))
+            times.earliest_end = max(times.earliest_end, *(item.earliest_end for item in machines))
+            times.latest_end = max(item.latest_end for item in machines)
 
     async def _record_status(
         self, event_ids: list[str], previous: FaultStatus, status: FaultStatus
@@ -287,19 +303,39 @@ class FaultFollower:
         return random.Random(f"{self._spec.scenario.seed}/{name}").getrandbits(31)
 
     async def _poll_agent(
-        self, machine_index: int, order: FaultOrder, known: FaultStatus | None
+        self, machine_index: int, order: FaultOrder, known: FaultStatus | None, times: FaultTimes
     ) -> FaultStatus | None:
-        """Return None if the agent does not answer."""
-        agent = ProcessKind.AGENT.get_name(machine_index)
+        """Return None if the agent does not answer. Narrow the machine's `times`."""
+        agent, sent_seconds = ProcessKind.AGENT.get_name(machine_index), self._timeline.get_time()
         try:
-            return await self._network.call(agent, RUN_FAULT, (order, known), 2 * POLL_SECONDS)
+            status = await self._network.call(agent, RUN_FAULT, (order, known), 2 * POLL_SECONDS)
         except RpcError as error:
             if order.id not in self._wait_deadlines:
                 logger.warning("no status of fault %s: %s", order.id, error)
                 deadline = self._timeline.get_time() + _SILENT_AGENT_TIMEOUT_SECONDS
                 self._wait_deadlines[order.id] = deadline
-        await asyncio.sleep(_RETRY_DELAY_SECONDS)
-        return None
+            await asyncio.sleep(_RETRY_DELAY_SECONDS)
+            return None
+        if status.state != "applying":
+            times.latest_begin = min(times.latest_begin, self._timeline.get_time())
+        if status.state == "ended":
+            await self._fetch_times(agent, order.id, times)
+        else:
+            times.earliest_end = sent_seconds
+        return status
+
+    async def _fetch_times(self, agent: str, order_id: str, times: FaultTimes) -> None:
+        """A status has no times: it may have waited for this process, or be for a successor."""
+        times.latest_end = sent_seconds = self._timeline.get_time()
+        with contextlib.suppress(RpcError):
+            call = self._network.call(agent, GET_FAULT_AGES, order_id, _AGES_TIMEOUT_SECONDS)
+            if ages := await call:
+                request = sent_seconds, self._timeline.get_time()
+                latest_begin = bound_past_time(*request, ages.applied_seconds)[1]
+                earliest_end, latest_end = bound_past_time(*request, ages.ended_seconds)
+                times.latest_begin = min(times.latest_begin, latest_begin)
+                times.earliest_end = max(times.earliest_end, earliest_end)
+                times.latest_end = min(times.latest_end, latest_end)
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         self._tasks.start_task(coroutine).add_done_callback(self._finish_task)

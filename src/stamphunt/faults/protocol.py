@@ -37,6 +37,13 @@ class FaultStatus(Struct, frozen=True, kw_only=True):
     observed_calls: tuple[tuple[str, str, int], ...] = ()  # as in FaultEvent
 
 
+class FaultAges(Struct, frozen=True):
+    """The seconds since an agent had applied a fault, and since it had undone it."""
+
+    applied_seconds: float
+    ended_seconds: float
+
+
 class ServerCapabilities(Struct, frozen=True, kw_only=True):
     """What the fault generator may do to one server, metadata node, or client host's mount."""
 
@@ -60,6 +67,8 @@ class ReplicaSetStatus(Struct, frozen=True):
 RUN_FAULT: Method[tuple[FaultOrder, FaultStatus | None], FaultStatus] = Method(
     "faults.run", tuple[FaultOrder, FaultStatus | None], FaultStatus
 )
+# The request is the ID of an ended fault. The reply is None if the agent has restarted since.
+GET_FAULT_AGES: Method[str, FaultAges | None] = Method("faults.get_ages", str, FaultAges | None)
 # Returns whether a fault on the machine is not undone, be it one of an earlier agent.
 HAS_UNFINISHED_FAULTS: Method[None, bool] = Method("faults.has_unfinished", None, bool)
 # From an agent to another. A node that is down keeps its last listeners.

@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import math
 import secrets
 import time
 import zlib
@@ -52,6 +53,19 @@ class _ArchiveState(Struct):
     obsolete_keys: list[str] = []  # of archived events; they may still be in the metadata store
 
 
+class FaultTimes(Struct):
+    """What this process knows about the true times of an event, in run seconds.
+
+    Unlike the event's own times, these may precede the start of this process.
+    """
+
+    earliest_begin: float = -math.inf
+    latest_begin: float = math.inf
+    earliest_end: float = -math.inf  # advances while the fault is known to last
+    latest_end: float = math.inf
+    is_end_logged: bool = False
+
+
 class Timeline:
     """Implements FaultView. A change is visible at once, and durable once it is awaited."""
 
@@ -62,7 +76,9 @@ class Timeline:
         self._stored_archive = StoredValue(context.metadata, _ARCHIVE_KEY, _ArchiveState)
         self._archive = _ArchiveState()
         self._is_archive_due = asyncio.Event()
-        # These four are by event ID.
+        self.changed = asyncio.Event()  # set by each change of a fault, for the log's writer
+        # These five are by event ID.
+        self.times: dict[str, FaultTimes] = {}
         self._events: dict[str, FaultEvent] = {}
         self._settings: dict[str, FaultSettings] = {}
         self._entry_keys: dict[str, str] = {}
@@ -89,6 +105,8 @@ class Timeline:
             pages.append(await self._load_page(len(pages)))
         events = list(itertools.chain(*pages))
         for event in sorted(events, key=lambda event: event.begin_seconds):
+            latest_begin = event.applied_seconds if event.planned else event.begin_seconds
+            self.times[event.id] = FaultTimes(latest_begin=latest_begin or math.inf)
             self._apply_event(event)
         counters = await retry_until_available(lambda: self._metadata.get_prefix(_STALLS_PREFIX))
         self.health.load_stalls(
@@ -122,6 +140,10 @@ class Timeline:
 
     def get_time(self) -> float:
         return self._get_loop_time() - self._clock_origin
+
+    def get_loop_time(self, seconds: float) -> float:
+        """Convert run seconds of this process to the clock of the event loop."""
+        return seconds + self._clock_origin
 
     def get_saved_time(self) -> float:
         return self._saved_seconds
@@ -199,12 +221,14 @@ class Timeline:
         event_id: str | None = None,
         settings: FaultSettings | None = None,
         age_seconds: float = 0.0,
+        earliest_seconds: float = math.inf,
         **fields: Any,
     ) -> FaultEvent:
         """Add an event, with further `fields` of FaultEvent. `save_event` makes it durable.
 
         `event_id` defaults to a random one, and `heal_window_seconds` to the contract's.
-        The event begins `age_seconds` ago, but not before the run clock resumed.
+        The event begins `age_seconds` ago, but not before the run clock resumed. The fault
+        may have begun as early as `earliest_seconds`.
         `server_name` is required for a server that has joined during the run.
         """
         if heal_window_seconds is None:
@@ -223,6 +247,9 @@ class Timeline:
             **fields,
         )
         assert event.id not in self._events
+        earliest_seconds = min(earliest_seconds, event.begin_seconds)
+        latest_seconds = math.inf if event.planned else self.get_time()
+        self.times[event.id] = FaultTimes(earliest_seconds, latest_seconds, earliest_seconds)
         if settings is not None:
             self._settings[event.id] = settings
         self._apply_event(event)
@@ -237,9 +264,19 @@ class Timeline:
         return await self.save_event(event_id)
 
     def close_event(self, event_id: str) -> None:
-        """Set the end of an open event. `save_event` makes it durable."""
-        end_seconds = self._events[event_id].end_seconds
-        self.change_event(event_id, end_seconds=end_seconds or self.get_time())
+        """Give an open event its latest possible times. `save_event` makes them durable."""
+        event, times = self._events[event_id], self.times[event_id]
+        if event.end_seconds is not None:
+            return
+        first_seconds = max(event.begin_seconds, self._start_seconds)
+        end_seconds = max(min(times.latest_end, self.get_time()), first_seconds)
+        changes = {"end_seconds": end_seconds}
+        if event.applied_seconds is not None and event.applied_seconds > first_seconds:
+            seconds = min(event.applied_seconds, times.latest_begin, end_seconds)
+            changes["applied_seconds"] = max(seconds, first_seconds)
+        if event.triggered_seconds is not None:
+            changes["triggered_seconds"] = min(event.triggered_seconds, end_seconds)
+        self.change_event(event_id, **changes)
 
     async def end_event(self, event_id: str) -> FaultEvent:
         self.close_event(event_id)
@@ -297,6 +334,7 @@ class Timeline:
         previous, self._events[event.id] = self._events.get(event.id), event
         self.effective_count += has_effect(event) - bool(previous and has_effect(previous))
         self.health.apply_event(event)
+        self.changed.set()
         if previous is None and self.event_count % _ARCHIVE_BATCH_COUNT == 0:
             self._is_archive_due.set()
 
@@ -323,7 +361,7 @@ class Timeline:
         byte_count = await write_records(self._archive_path, archive.byte_count, records)
         keys = archive.obsolete_keys + [self._entry_keys.pop(event.id, "") for event in events]
         for event in events:
-            for table in self._events, self._settings, self._entry_versions:
+            for table in self._events, self.times, self._settings, self._entry_versions:
                 table.pop(event.id, None)
         self.health.remove_events(events)
         totals = archive.totals.add_events(events, self.get_events())

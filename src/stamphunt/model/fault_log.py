@@ -48,15 +48,16 @@ class FaultInterval(Struct, frozen=True, array_like=True):
 
 
 class FaultWatermark(Struct, frozen=True, array_like=True):
-    """Every fault and stall that began before `time` is in the log.
+    """Every fault and stall of a server or a client host that began before `time` is in the log.
 
     One that overlaps an "unreachable" or a "crash" of its machine may come later, or never.
     """
 
     time: int = 0
     end_time: int = 0  # every fault that ended before this time is in the log with its end
-    # Earlier times than `time`, by server, for the servers on machines that are silent.
+    # Earlier times than these two, for the servers and client hosts whose machines are silent.
     server_times: dict[int, int] = {}
+    host_times: dict[int, int] = {}
 
 
 class FaultUpdate(Struct, frozen=True, array_like=True):
@@ -79,7 +80,7 @@ class FaultTable(Struct):
     def apply_update(self, update: FaultUpdate) -> list[FaultInterval]:
         """Return the intervals of `update`, without those that were resent.
 
-        A fault is returned with an end once, and its earliest begin never decreases. A stall may
+        A fault is returned with an end once, and its earliest begin never changes. A stall may
         be returned again, or overlap another one: the stalled time is their union.
         """
         if update.created_at <= self.updated_at:
@@ -117,10 +118,11 @@ class FaultTable(Struct):
         return min([watermark.time, *times])
 
     def _apply_fault(self, fault: FaultInterval) -> FaultInterval:
-        known = self.open_faults.pop(fault.id, None)
-        if known and known.begin.earliest > fault.begin.earliest:  # a successor knows less
-            begin = TimeBounds(known.begin.earliest, max(known.begin.latest, fault.begin.latest))
-            fault = structs.replace(fault, begin=begin)
+        if known := self.open_faults.pop(fault.id, None):  # a successor does not know its begin
+            earliest = known.begin.earliest
+            fault = structs.replace(
+                fault, begin=TimeBounds(earliest, max(earliest, fault.begin.latest))
+            )
         if fault.end is None:
             self.open_faults[fault.id] = fault
         else:

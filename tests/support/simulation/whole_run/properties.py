@@ -1,4 +1,4 @@
-"""The four properties that every simulated run must have. See `docs/internals/coordinator.md`."""
+"""The properties that every simulated run must have. See `docs/internals/coordinator.md`."""
 
 import re
 from typing import NamedTuple
@@ -52,11 +52,13 @@ def remove_additions(case):
 
 
 def find_violation(result):
-    """Return the first violation of the properties 1, 2 and 4, or an empty text."""
+    """Return the first violation of the properties 1, 2, 4 and 5, or an empty text."""
     if result.report.outcome == "error":
         return "the run has no verdict"
     if any("internal error" in reason for reason in result.stop_reasons):
         return "a command ended with an internal error"
+    if result.fault_log_errors:
+        return f"5: the log misstates a fault: {result.fault_log_errors[0]}"
     return _check_correct_store(result) or _check_breaches(result) or _check_follow_ups(result)
 
 

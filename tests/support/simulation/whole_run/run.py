@@ -24,6 +24,7 @@ from stamphunt.workload.spool import revision
 from tests.support.simulation.whole_run import adapter
 from tests.support.simulation.whole_run.cases import Case
 from tests.support.simulation.whole_run.defects import DefectInjector
+from tests.support.simulation.whole_run.fault_log import FaultLogChecker
 from tests.support.simulation.whole_run.ground_truth import GroundTruth
 from tests.support.simulation.whole_run.injection import UnplannedFaults
 from tests.support.simulation.whole_run.machine import SimulatedMachine
@@ -69,6 +70,8 @@ class SimulationResult(NamedTuple):
     site_counts: Counter = Counter()
     trace: tuple = ()  # the last time, and the checksum of all messages between processes
     has_lost_breach: bool = False  # see `GroundTruth.has_lost_breach`
+    fault_log_errors: list[str] = []
+    max_end_error: float = 0.0  # see `FaultLogChecker`
 
 
 class SimulatedRun:
@@ -85,6 +88,7 @@ class SimulatedRun:
         self._breaches, self._exposures = [], frozenset()
         self._loop = loop = ThreadlessLoop(create_generator("threads"))
         self._truth = GroundTruth(loop, case)
+        self._fault_log = FaultLogChecker(loop)
         self._store = store = adapter.SimulatedTarget.store = SimulatedStore(
             loop, create_generator("store"), case.behavior, self._truth
         )
@@ -113,6 +117,7 @@ class SimulatedRun:
         network = {name: hooks[name] for name in ("partition", "reconnect")}
         self._write_toml("host.toml", {"hooks": hooks, "network": network})
         report = self._run_and_resume()
+        errors = self._fault_log.list_errors(self._output) if report.is_complete else []
         self._store.defect.disable_defect()
         self._faults.is_enabled = False
         self._store.placement_outage_end = 0.0
@@ -139,6 +144,8 @@ class SimulatedRun:
             self._faults.site_counts,
             (self._loop.time(), self._machine.fabric.checksum),
             self._truth.has_lost_breach(),
+            errors,
+            self._fault_log.max_end_error,
         )
 
     def _run_and_resume(self):
@@ -218,6 +225,7 @@ class SimulatedRun:
         async def apply_and_record(node, order, *arguments):
             fault = order.settings
             self._truth.begin_fault(order.id, (fault.role, order.index), fault.action)
+            self._fault_log.begin_fault(order)
             try:
                 return await apply_fault(node, order, *arguments)
             finally:
@@ -227,6 +235,7 @@ class SimulatedRun:
         async def undo_and_record(node, order, *arguments):
             await undo_fault(node, order, *arguments)
             self._truth.end_fault(order.id)
+            self._fault_log.end_fault(order)
 
         NodeFaults.apply_fault, NodeFaults.undo_fault = apply_and_record, undo_and_record
 
@@ -240,6 +249,7 @@ class SimulatedRun:
                 self._begin_phase(machine.state.phase)
                 if machine.step.name == "WRITE_VERDICT":
                     self._record_breaches()
+                    self._fault_log.end_run()
             return result
 
         PhaseMachine.begin_step = begin_and_record
