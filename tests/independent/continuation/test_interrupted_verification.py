@@ -1,6 +1,7 @@
 """A verification keeps its findings across a crash, although its own reads repair the store."""
 
 import json
+import signal
 import subprocess
 
 import pytest
@@ -9,9 +10,7 @@ from benchmarks.support.scenarios import read_json_lines
 from tests.independent.harness import RecordedRun
 from tests.independent.stores.base import ReplicatedStore
 from tests.independent.stores.runs import SETTINGS
-from tests.support.runs import COMMAND, wait_until
-
-pytestmark = pytest.mark.slow
+from tests.support.runs import COMMAND, is_alive, wait_until
 
 
 class ReadRepairingStore(ReplicatedStore):
@@ -80,3 +79,20 @@ def test_resumed_continuation_keeps_the_finding_of_its_verification(tmp_path, ru
     store.holds_replies = False
     assert subprocess.run([*COMMAND, *arguments, "--resume"], env=run.environment).returncode == 1
     assert list_kinds(directory) == ["corrupt_block"]
+
+
+# The findings of a continuation's verification count for the earlier run, however it ends.
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_second_continuation_does_not_pass_after_a_finding(tmp_path, run, store, is_interrupted):
+    """The first verification reports a corrupt copy, which its read-back then repairs."""
+    arguments = "run", tmp_path / "run.toml", "--continue-from", run.directory, "--output-directory"
+    start_verification(run, store, tmp_path / "first", *arguments, tmp_path / "first")
+    if is_interrupted:
+        processes = run.list_processes()
+        run.process.send_signal(signal.SIGINT)
+        run.process.wait()
+        wait_until(lambda: not any(map(is_alive, processes)))
+    store.holds_replies = False
+    run.process.wait()
+    result = subprocess.run([*COMMAND, *arguments, tmp_path / "second"], env=run.environment)
+    assert result.returncode in (1, 2)

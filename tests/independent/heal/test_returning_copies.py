@@ -6,6 +6,7 @@ from functools import partial
 import pytest
 
 from stamphunt.audit.scheduler.comparator import Comparator
+from tests.coordinator.test_simulated_known_limits import mark_open_defect
 from tests.independent.heal.test_temporary_replica_states import SparseLoadCase
 from tests.support.simulation.whole_run.cases import (
     DATA_SERVERS,
@@ -16,8 +17,6 @@ from tests.support.simulation.whole_run.cases import (
 from tests.support.simulation.whole_run.pool import run_cases
 from tests.support.simulation.whole_run.store import SimulatedStore
 from tests.support.simulation.whole_run.trees import NameTree
-
-pytestmark = pytest.mark.slow
 
 MOVE_SECONDS = 3.0
 
@@ -103,4 +102,14 @@ def delay_confirmations():
 
 def test_comparison_that_outlasts_a_placement_outage_allows_for_a_returning_copy():
     report = run_with_moves(delay_confirmations, StoreBehavior("chunks"), 4.0)
+    assert report.outcome == "pass", report
+
+
+# A copy moves away and back between two placement queries, and is filled after the second.
+@pytest.mark.slow
+@mark_open_defect("a new version on the same servers gets no heal window")
+def test_copy_that_returns_between_two_queries_has_a_heal_window():
+    behavior = StoreBehavior("chunks", lag_seconds=0.8 * HEAL_WINDOW)
+    variant = partial(replace_moves, return_empty_copy)
+    report = run_with_moves(variant, behavior, outage_seconds=0.65 * HEAL_WINDOW)
     assert report.outcome == "pass", report

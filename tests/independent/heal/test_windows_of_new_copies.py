@@ -1,18 +1,15 @@
 """A correct store keeps the whole heal window of a copy that it is still making."""
 
 import errno
+import subprocess
 import time
-
-import pytest
 
 from benchmarks.support.scenarios import merge_settings
 from tests.independent.harness import RecordedRun, assert_empty, make_fault
 from tests.independent.stores.base import ReplicatedStore, create_error, split_range
 from tests.independent.stores.protocol import EXTENT_SIZE, SERVERS
 from tests.independent.stores.runs import SETTINGS
-from tests.support.runs import wait_until
-
-pytestmark = pytest.mark.slow
+from tests.support.runs import COMMAND, wait_until
 
 THIRD_COPY = slice(2, 3)
 COPY_DELAY_SECONDS = 2.5  # the heal window is 3 s
@@ -118,3 +115,47 @@ def test_third_copy_within_the_window_of_the_first_write_causes_no_finding(tmp_p
 
 def test_copy_that_a_late_write_invalidates_briefly_causes_no_finding(tmp_path):
     check_no_findings(tmp_path, LateInvalidatingStore())
+
+
+# A new copy gets a heal window from the first placement query that shows it.
+class LazilyFillingStore(ReplicatedStore):
+    """While armed, the next placement query lists a new copy, which has its data 3 s later."""
+
+    is_armed = False
+
+    def locate_extents(self, extents):
+        if self.is_armed:
+            self.is_armed, extent = False, self.get_extent(0, 1)
+            self.move_copy(extent, 2)
+            self.copies[self.placement[extent][2]][extent] = bytearray(EXTENT_SIZE)
+            self.schedule_call(3, self.fill_copy, extent)
+        return super().locate_extents(extents)
+
+    def fill_copy(self, extent):
+        first, _, third = self.placement[extent]
+        self.copies[third][extent][:] = self.copies[first][extent]
+
+
+def start_run(run, store):
+    target = {"adapter": store.adapter, "host": store.host, "port": store.port}
+    settings = {"duration": "1s", "contract": {"heal_window": "4s"}, "target": target}
+    run.start_settings(merge_settings(SETTINGS, settings))
+
+
+def test_move_just_before_the_final_audit_passes(tmp_path):
+    with LazilyFillingStore() as store, RecordedRun(tmp_path) as run:
+        start_run(run, store)
+        wait_until(lambda: store.load_seconds > 3.5)
+        store.is_armed = True
+        run.wait_for_verdict("pass")
+        assert not store.is_armed
+
+
+def test_move_just_before_verify_passes(tmp_path):
+    with LazilyFillingStore() as store, RecordedRun(tmp_path) as run:
+        start_run(run, store)
+        run.wait_for_verdict("pass")
+        store.is_armed = True
+        command = [*COMMAND, "verify", run.directory]
+        result = subprocess.run(command, env=run.environment, capture_output=True, text=True)
+        assert result.returncode == 0, result.stdout[:500]

@@ -1,4 +1,4 @@
-"""A short read returns zeros for a written block, and the repeated read of that block fails."""
+"""A short read has wrong bytes in its last, partial block, which is then read again."""
 
 import errno
 import threading
@@ -10,13 +10,77 @@ from tests.independent import harness
 from tests.independent.audit.test_late_store_changes import start_run
 from tests.independent.oracle import FIRST_BULK_SESSION
 from tests.independent.plugins.test_plugin_guarantees import SmallStore
+from tests.independent.stores import runs
 from tests.independent.stores.adapters import RemoteExtentTarget
-from tests.independent.stores.base import create_error
+from tests.independent.stores.base import ReplicatedStore, create_error
 from tests.independent.stores.protocol import BLOCK_SIZE
 
-pytestmark = pytest.mark.slow
+# A short read has corrupt bytes in its last, partial block. The repeated read is correct.
+CORRUPT_BYTES = b"\xa5" * 1024
 
 
+class CorruptsFirstReadAtOffset(ReplicatedStore):
+    """The load's first read at each offset begins with CORRUPT_BYTES."""
+
+    has_short_reads = True
+
+    def start_load(self):
+        self.read_offsets = set()
+
+    def read(self, path, offset, length):
+        data = self.load_bytes(path, offset, length)
+        is_load = self.current_call.session_id < FIRST_BULK_SESSION
+        if not (data and is_load) or (path, offset) in self.read_offsets:
+            return data
+        self.read_offsets.add((path, offset))
+        self.mark_range(path, offset, len(CORRUPT_BYTES))
+        return CORRUPT_BYTES + (b"" if self.has_short_reads else data[len(CORRUPT_BYTES) :])
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("has_short_reads", [False, True])
+def test_corrupt_partial_block_is_a_finding(tmp_path, monkeypatch, has_short_reads):
+    name = CorruptsFirstReadAtOffset.__name__
+    monkeypatch.setitem(runs.STORES, name, CorruptsFirstReadAtOffset)
+    monkeypatch.setattr(CorruptsFirstReadAtOffset, "has_short_reads", has_short_reads)
+    verdict, _ = runs.check_store(tmp_path, name, {"duration": "3s"})
+    assert verdict["verdict"] == "fail"
+
+
+# A short read returns corrupt bytes, and the repeated read of that block fails.
+CORRUPT_REPLY_COUNT = 3
+
+
+class CorruptShortReplyStore(ReplicatedStore):
+    """With `does_repetition_fail`, the load's later reads at a corrupt reply's offset fail."""
+
+    settings = {"duration": "3s", "verdict": {"max_error_fraction": 1}}
+
+    def __init__(self, does_repetition_fail):
+        super().__init__()
+        self._does_repetition_fail, self._corrupt_calls = does_repetition_fail, set()
+
+    def read(self, path, offset, length):
+        session_id, data = self.current_call.session_id, self.load_bytes(path, offset, length)
+        if not data or session_id >= FIRST_BULK_SESSION or self.is_read_back_begun:
+            return data
+        if (key := (session_id, path, offset)) in self._corrupt_calls:
+            if self._does_repetition_fail:
+                raise create_error(errno.EIO)
+        elif len(self._corrupt_calls) < CORRUPT_REPLY_COUNT:
+            self._corrupt_calls.add(key)
+            return CORRUPT_BYTES
+        return data
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("does_repetition_fail", [False, True])
+def test_corrupt_partial_block_before_an_error_is_a_finding(tmp_path, does_repetition_fail):
+    with start_run(tmp_path, CorruptShortReplyStore(does_repetition_fail)) as run:
+        run.wait_for_verdict("fail")
+
+
+# A short read returns zeros for a written block, and the repeated read of that block fails.
 class ShortReplyErrorClient:
     """A process's first read of a written block returns half of it. The repetition fails."""
 
