@@ -2,10 +2,10 @@ PYTHON ?= python3
 BIN := .venv/bin
 PIP_INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt
 TEST_WORKERS ?= $(shell nproc)
-# A slow test needs 0.7 cores on average, and up to four for a while: journal/ci.md.
-SLOW_TEST_WORKERS ?= $(shell echo $$(( $$(nproc) > 4 ? $$(nproc) * 5 / 4 - 4 : 1 )))
+# A slow test needs a little less than one core on average, and more in bursts: journal/ci.md.
+SLOW_TEST_WORKERS ?= $(shell echo $$(( $$(nproc) > 2 ? $$(nproc) - 2 : 1 )))
 # The command that starts a worker. .ci/run replaces it to isolate the workers.
-TEST_PYTHON ?= $(abspath $(BIN))/python
+TEST_PYTHON ?= $(BIN)/python
 # Each worker takes one test at a time, in the order of tests/durations.tsv.
 run_pytest = $(BIN)/pytest --tx '$(1)*popen//python=$(TEST_PYTHON)' --dist load --maxschedchunk 1
 # Without cached bytecode, each worker compiles all tests.

@@ -42,7 +42,7 @@ _MAX_CPU_SECONDS = 300
 _MAX_REAL_SECONDS = 1800
 _MAX_SEED_COUNT = 12
 _MAX_MEMORY_BYTES = 3 << 30
-_NICENESS = 10
+_NICENESS = 5
 
 
 def run_cases(cases, removed_fix=None, process_count=1, output_directory=None):

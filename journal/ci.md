@@ -1,0 +1,61 @@
+# CI in less than 20 minutes
+
+## The problem
+
+`.ci/run` took 46 minutes on 32 cores, and about one test failed per run. The slow tests had eight
+workers, on the assumption that each needs four cores. Nobody had measured that.
+
+## The measurement
+
+All 3,622 tests of 2d096e4 ran once on 28 workers, the slow ones in random order. Each worker had
+its own ext4 file system and its own `cpuacct` cgroup. Other jobs shared the machine: it was 7% idle,
+and the tests got 16.5 cores on average. So the elapsed times are too long for an idle machine.
+
+| Tests | Count | Elapsed s | CPU s |
+|---|---|---|---|
+| Quick | 2,626 | 2,176 | 1,531 |
+| Slow, real processes | 552 | 14,499 | 10,202 |
+| Slow, GlusterFS, MooseFS or CephFS | 73 | 2,776 | 2,129 |
+| Slow, whole runs on virtual time | 236 | 7,869 | 4,523 |
+| Slow, other simulations | 135 | 1,103 | 589 |
+
+The run took 1,146 s and no test failed, with a load average of 100 to 170. One run proves little,
+but it suggests that the shared disk hurt more than a lack of processor time did.
+
+The first guess was that the tests mostly wait, and that 60 workers would do. That was wrong.
+**The suite is CPU-bound:** 19,000 CPU-seconds are 593 s of 32 cores. A profile is flat: 50% in the
+interpreter, 23% in the kernel, 5% in NumPy, 5% in LLVM loading kernels. From here on, only cheaper
+tests make CI faster. Each further 32 CPU-seconds cost one second.
+
+## What was chosen
+
+- **One worker per core, less two.** A slow test used 0.66 cores on the overloaded machine.
+- **Longest first**, one test at a time. The longest takes 216 s, and in file order it can start last.
+  Durations are keyed by the test's name, so they survive a move. An unrecorded slow test counts as 60 s.
+- **A quick test of more than 5 s is slow.** That moves 114 tests with 790 of the 1,531 CPU-seconds,
+  and keeps `make test` short as tests are added. CI runs both groups.
+- **A file system per worker:** ext4 on a loop device whose image is in memory. `fsync` waits for no
+  other test, and `O_DIRECT`, holes and ENOSPC remain those of ext4, which plain tmpfs would not give.
+  It took 35 GB of memory, mostly deleted files that in-process tests leave open.
+- **A session per worker.** With autogroups, Linux divides processor time by session. Each node of a run
+  has its own session, while all pytest workers shared one, and with them every store that a test
+  serves from its own threads. Under load, CPU-bound tests in that session got 0.25 to 0.45 cores.
+- **Simulations have niceness 5.** For the same reason `nice` alone would change nothing: the
+  simulation needs a session of its own, and that session's niceness. With 10, the longest one
+  (266 CPU-seconds) could by estimate come near pytest's timeout of 600 s.
+- **`OPENBLAS_NUM_THREADS=1`.** `import numpy` took 0.97 CPU-seconds on 32 cores, and takes 0.10.
+  The command already set it, but workers and the nodes that tests start directly did not.
+- **Cached bytecode.** With `PYTHONDONTWRITEBYTECODE` set, a collection took 13 CPU-seconds per worker.
+- Packages, lint and the minimum-versions check run beside other steps. A lock keeps two runs apart.
+
+## What was rejected
+
+- A scheduler that admits tests by their recorded CPU need. It would replace xdist's, and with tests
+  near one core each, a fixed number of workers does the same. It was not built.
+- Cpusets per group. The groups' shares change with every commit, and an idle set wastes its cores.
+- A fork server per worker for the simulation. A start costs 2.1 to 2.7 CPU-seconds, about 750 in all,
+  or 24 s of CI. It would need recovery from a timeout in the middle of a request.
+- Avoiding the second pytest of `enter_namespaces`. It costs 0.4 CPU-seconds, plus the test's imports.
+- Grouping the tests that share a module's fixture. `test_simulation.py` would take 995 s on one worker.
+- `getrusage` misses daemons, 6% of the cgroups' total and up to half for a real store. It needs no
+  root, and the order depends only on elapsed time, so `tests/durations.tsv` has its figure.
