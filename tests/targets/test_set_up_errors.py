@@ -1,7 +1,6 @@
 """Set-ups that once hid a copy, or turned a correct store into findings or a refusal."""
 
 import errno
-import json
 import os
 import resource
 import shutil
@@ -161,10 +160,10 @@ def test_osd_map_with_an_infinite_score_and_a_renamed_pool(monkeypatch):
             return ""
         with open(arguments[0]) as stream:
             epoch = int(stream.read())
-        pool = dict.fromkeys(["type", "size", "min_size", "pg_num", "object_hash"], 1)
-        pool |= {"pool": 7, "pool_name": "data" if epoch < 35 else "renamed", "score": "SCORE"}
-        dump = {"epoch": epoch, "fsid": "", "pools": [pool], "osds": []}
-        return json.dumps(dump).replace('"SCORE"', "inf")
+        return (
+            f"epoch {epoch}\nfsid 1\npool 7 '{'data' if epoch < 35 else 'renamed'}' replicated "
+            "size 1 min_size 1 crush_rule 0 object_hash rjenkins pg_num 1 read_balance_score inf\n"
+        )
 
     monkeypatch.setattr(cluster, "run_program", run_program)
     osd_map = cluster.query_osd_map()
