@@ -73,15 +73,7 @@ def assert_only_caches_were_wrong(verdict, findings):
     )
 
 
-# Not strict: the power loss must follow an unsynced truncation closely.
-PARTIAL_TRUNCATION = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="an intermediate size after a power loss"
-)
-
-
-@pytest.mark.parametrize(
-    "file_system", ["ext4", pytest.param("xfs", marks=PARTIAL_TRUNCATION), "tmpfs"]
-)
+@pytest.mark.parametrize("file_system", ["ext4", "xfs", "tmpfs"])
 def test_local_file_system_passes_with_power_loss_and_a_full_disk(request, tmp_path, file_system):
     if not enter_namespaces(request, "mkfs.ext4", "mkfs.xfs", "xfs_io"):
         return

@@ -213,6 +213,37 @@ def test_bounds_of_an_observation(kind, data, cached_count, completed_count, fau
     assert (violation and violation.kind) == expected
 
 
+@pytest.mark.parametrize("kind", [StepKind.TRUNCATE, StepKind.TRUNCATE_PATH])
+@pytest.mark.parametrize(
+    ("events", "completed_count", "size", "is_legal"),
+    [
+        (create_events("power_loss", [0], 25), 6, 4096, True),
+        (create_events("power_loss", [0], 25, role="client"), 6, 4096, True),
+        (create_events("power_loss", [0], 25), 6, 699, False),  # below the synced size
+        (create_events("power_loss", [0], 25), 6, 55297, False),  # above the issued size
+        (create_events("power_loss", [0], 25), 7, 4096, False),  # the truncation was synced
+        (create_events("power_loss", [0], 10), 6, 4096, False),  # before the truncation
+        (create_events("power_loss", [1], 25, role="client"), 6, 4096, False),
+        (create_events("partition", [0], 25), 6, 4096, False),
+        ([], 6, 4096, False),
+    ],
+)
+def test_only_a_crash_leaves_a_part_of_an_unsynced_extension(
+    kind, events, completed_count, size, is_legal
+):
+    steps = [ScriptStep(kind, "a", size=55296), ScriptStep(StepKind.SYNC, "a")]
+    script = Script([*CONTENT.script.steps, *steps, ScriptStep(StepKind.CLOSE, "a")])
+    entry = structs.replace(ENTRY, outcome=ScriptOutcome.FAILED, completed_count=completed_count)
+    query, answer, count = FileQuery(QueryKind.STAT, "a"), FileAnswer(size=size), completed_count
+    item = ScriptObservation(query, answer, 1, count, count, count, True, TimeSpan(22, 31))
+    for bounds in (
+        get_final_bounds(script, entry, CONTRACT, create_spans(events)),
+        get_observation_bounds(script, entry, item, CONTRACT, create_spans(events), HOLDERS),
+    ):
+        violation = judge_answer(ScriptContent(7, CONTENT.script_id, script), bounds, query, answer)
+        assert (violation and violation.kind) == (None if is_legal else "size")
+
+
 def test_crash_of_a_checker_process_does_not_concern_the_hosts_mount():
     (event,) = create_events("crash", [0], role="client", planned=False)
     assert create_spans([event]) != create_spans([])

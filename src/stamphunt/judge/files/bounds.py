@@ -12,7 +12,7 @@ from stamphunt.judge.files.entries import (
     SyncWindow,
     TimeSpan,
 )
-from stamphunt.judge.files.fault_scope import has_outage, may_lose_steps, select_holders
+from stamphunt.judge.files.fault_scope import has_crash, has_outage, may_lose_steps, select_holders
 from stamphunt.judge.files.rule import StepBounds
 from stamphunt.judge.files.script import CONCURRENT_STEPS, DATA_STEPS, WRITE_STEPS, Script, StepKind
 from stamphunt.model.scenario import Contract
@@ -55,6 +55,7 @@ def get_observation_bounds(
         is_append_atomic=contract.atomic_append and not is_disturbed,
         has_outage=is_outage,
         may_follow_lost_step=may_follow_lost_step,
+        has_crash=_has_crash_after(entry, faults, size_step, observation.span.end),
     )
 
 
@@ -74,7 +75,17 @@ def get_final_bounds(
         data_step=data_step,
         last_step=get_last_step(script, entry, contract),
         may_follow_lost_step=may_follow_lost_step,
+        has_crash=_has_crash_after(entry, faults, data_step, math.inf),
     )
+
+
+def _has_crash_after(
+    entry: ScriptEntry, faults: FaultSpans, step_number: int, end_seconds: float
+) -> bool:
+    """Return whether a crash before `end_seconds` may have followed step `step_number + 1`."""
+    begins = (item.span.begin for item in entry.sync_windows if item.first_step <= step_number + 1)
+    span = TimeSpan(max(begins, default=entry.first_step_seconds), end_seconds)
+    return has_crash(faults, span, entry.client_index)
 
 
 def _find_data_sync(script: Script, step_count: int, may_follow_lost_step: bool) -> int:

@@ -145,6 +145,15 @@ def has_outage(
     return any(overlaps_any(span, item) for item in [faults.outages, *(n.outages for n in nodes)])
 
 
+def has_crash(faults: FaultSpans, span: TimeSpan, client_index: int) -> bool:
+    """Return whether a crash in `span` hit the client's host, the metadata service or a server."""
+    nodes = [
+        faults.hosts.get(client_index % faults.host_count, _NO_SPANS),
+        *faults.servers.values(),
+    ]
+    return any(overlaps_any(span, item) for item in [faults.losses, *(n.crashes for n in nodes)])
+
+
 def overlaps_any(span: TimeSpan, merged: list[TimeSpan]) -> bool:
     index = bisect_left(merged, span.begin, key=lambda item: item.end)
     return index < len(merged) and merged[index].begin <= span.end

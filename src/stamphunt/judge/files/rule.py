@@ -35,6 +35,7 @@ class StepBounds(Struct, frozen=True, kw_only=True):
     is_append_atomic: bool = False  # an append's size never shows before its bytes
     has_outage: bool = False  # a listing may be incomplete, and an open file may become invalid
     may_follow_lost_step: bool = False  # the script went on after a loss that it did not notice
+    has_crash: bool = False  # after `size_step`, so an extension may have been stored in part
 
 
 class ViolationKind(StrEnum):
@@ -256,7 +257,10 @@ def _iterate_undefined_runs(
 
 
 def _list_size_ranges(script: Script, bounds: StepBounds, inode: int) -> list[range]:
-    """A write extends a file in parts, and also if an extension before it was lost."""
+    """A write extends a file in parts, and also if an extension before it was lost.
+
+    A truncation does so only on the disk: XFS logs the end of the old last block first.
+    """
     min_size = script.states[bounds.size_step].get_image(inode).size
     ranges = [range(min_size, min_size + 1)]
     for number in range(bounds.size_step + 1, bounds.last_step + 1):
@@ -266,8 +270,8 @@ def _list_size_ranges(script: Script, bounds: StepBounds, inode: int) -> list[ra
         if bounds.is_append_atomic:  # then no step was lost or reordered
             min_size = script.states[number - 1].get_image(inode).size
         if step.kind in TRUNCATE_STEPS:
-            ranges.append(range(step.size, step.size + 1))
             min_size = min(min_size, step.size)
+            ranges.append(range(min_size if bounds.has_crash else step.size, step.size + 1))
         elif (step.kind in CONTENT_STEPS or step.kind is StepKind.ALLOCATE) and step.end > min_size:
             ranges.append(range(min_size, step.end + 1))
     return ranges
