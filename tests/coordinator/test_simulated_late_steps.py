@@ -10,6 +10,7 @@ from tests.support.simulation.whole_run.cases import Case, TimedFault
 from tests.support.simulation.whole_run.machine import SimulatedMachine
 from tests.support.simulation.whole_run.pool import run_cases
 from tests.support.simulation.whole_run.store import SimulatedStore
+from tests.support.verdicts import create_fault
 
 pytestmark = pytest.mark.slow
 
@@ -24,8 +25,8 @@ class SlowCallCase(Case):
         return scenario
 
 
-def delay_first_data_step(is_killed, is_corrupt):
-    """The step fails or loses its writer, and the store applies it after LANDING_DELAY."""
+def delay_first_data_step(is_killed, is_corrupt, delay=LANDING_DELAY):
+    """The step fails or loses its writer, and the store applies it after `delay` seconds."""
     inject_error, initialize = SimulatedStore._inject_error, SimulatedMachine.__init__
     machines, delayed_calls = [], []
 
@@ -45,7 +46,7 @@ def delay_first_data_step(is_killed, is_corrupt):
         if call.needs_space and groups[0].pages is None and not delayed_calls:
             delayed_calls.append(call)
             call.has_failed = True
-            store.call_later(LANDING_DELAY, apply_step, store, groups[0], operation)
+            store.call_later(delay, apply_step, store, groups[0], operation)
             if is_killed:
                 machines[-1].kill_process(f"files-{call.host}")
             raise OSError(errno.ETIMEDOUT, "the step is still queued")
@@ -67,3 +68,17 @@ def test_verdict_covers_a_step_that_lands_after_the_audit(is_killed, is_corrupt,
     ]
     for result in run_cases(cases, partial(delay_first_data_step, is_killed, is_corrupt), 3):
         assert (result.report.outcome, result.damage_count) == (expected, 1), result.report
+
+
+@pytest.mark.parametrize(("is_corrupt", "expected"), [(True, "fail"), (False, "pass")])
+def test_later_fault_restarts_the_window_of_an_unknown_step(is_corrupt, expected):
+    fault_end = 17.0
+    case = Case(
+        0,
+        load_seconds=fault_end + 1,
+        contract={"late_write_window": DEADLINE_SECONDS},
+        planned_faults=(create_fault("server", "slow_disk", [0], 2.0, fault_end - 2.0),),
+    )
+    variant = partial(delay_first_data_step, False, is_corrupt, fault_end + LANDING_DELAY - 1)
+    [result] = run_cases([case], variant)
+    assert (result.report.outcome, result.damage_count) == (expected, 1), result.report

@@ -1,6 +1,7 @@
 """The audit's timeouts that follow from the scenario."""
 
 import asyncio
+import math
 from collections.abc import Callable
 
 from stamphunt.model.health import ReplicaSetHealth
@@ -45,6 +46,18 @@ async def wait_for_heal_windows(
     while faults.get_time() < deadline:
         on_poll()
         await asyncio.sleep(_POLL_SECONDS)
+
+
+def compute_landing_deadline(
+    spec: RunSpec, health: ReplicaSetHealth, since_seconds: float
+) -> float:
+    """Return until when the unknown writes or steps that ended by `since_seconds` can land.
+
+    An open fault does not count: its own replicas are pending, and it may never end.
+    """
+    if (deadline := health.get_late_write_deadline(None, (), since_seconds)) < math.inf:
+        return deadline
+    return health.compute_deadline(None, since_seconds, spec.contract.late_write_window or 0.0)
 
 
 def get_final_timeout(spec: RunSpec) -> float:

@@ -7,7 +7,7 @@ have no fences at all.
 import asyncio
 import math
 
-from stamphunt.audit.timeouts import MAX_FAULT_RESTARTS
+from stamphunt.audit.timeouts import MAX_FAULT_RESTARTS, compute_landing_deadline
 from stamphunt.coordinator.components import Components
 from stamphunt.metadata.stored_value import StoredValue
 
@@ -17,6 +17,7 @@ _CALL_DEADLINE_KEY = "audit/killed_call_deadline"
 
 class UnfencedWrites:
     def __init__(self, components: Components) -> None:
+        self._spec = components.context.spec
         self._contract = components.context.spec.contract
         self._faults = components.timeline
         self._watchdog = components.watchdog
@@ -54,21 +55,15 @@ class UnfencedWrites:
                 await self._close_times.save_value(new_times | close_times)
 
     async def compute_deadline(self) -> float:
-        """Return when `late_write_window` ends for all unfenced writes, or -infinity without any.
-
-        An open fault does not count: its own replicas are pending, and it may never end.
-        """
+        """Return when `late_write_window` ends for all unfenced writes, or -infinity without any."""
         return max(await self._compute_block_deadline(), self._files.compute_step_deadline())
 
     async def _compute_block_deadline(self) -> float:
         close_times = await self._close_times.load_value()
         if not close_times or not (writers := close_times.keys() & await self._list_writers()):
             return -math.inf
-        health, since_seconds = self._faults.health, max(close_times[item] for item in writers)
-        since_seconds = max(since_seconds, await self.load_call_deadline())
-        if (deadline := health.get_late_write_deadline(None, (), since_seconds)) < math.inf:
-            return deadline
-        return health.compute_deadline(None, since_seconds, self._contract.late_write_window or 0.0)
+        since_seconds = max(await self.load_call_deadline(), *(close_times[i] for i in writers))
+        return compute_landing_deadline(self._spec, self._faults.health, since_seconds)
 
     async def wait_for_deadline(self) -> None:
         """Faults and stalls postpone it at most MAX_FAULT_RESTARTS times."""

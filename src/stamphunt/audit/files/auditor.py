@@ -23,7 +23,7 @@ from stamphunt.audit.files.worker import (
     ScriptCheck,
     read_log_page,
 )
-from stamphunt.audit.timeouts import get_read_timeout
+from stamphunt.audit.timeouts import compute_landing_deadline, get_read_timeout
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge.files.counts import count_observations, count_steps, count_syncs, count_totals
 from stamphunt.judge.files.entries import CallCounts, FaultSpans, ScriptEntry, ScriptOutcome
@@ -110,11 +110,9 @@ class ScriptShardAuditor:
 
     def compute_step_deadline(self) -> float:
         """Return when `late_write_window` ends for all unknown steps, or -infinity without any."""
-        return self._environment.faults.health.compute_deadline(
-            None,
-            self._progress.unknown_step_seconds or -math.inf,
-            self._spec.contract.late_write_window or 0.0,
-        )
+        if not (since_seconds := self._progress.unknown_step_seconds):
+            return -math.inf
+        return compute_landing_deadline(self._spec, self._environment.faults.health, since_seconds)
 
     async def get_end_position(self) -> int:
         """Return how much of the log has been judged."""
