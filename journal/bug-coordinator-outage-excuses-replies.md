@@ -19,9 +19,9 @@ windows of a store that does not use it.
 **Cost.** One etcd read per machine and second, also after the run, until it is cleaned or another one is announced.
 `faults.jsonl` has one more field.
 
-**Still open.** A gap does not prove an outage of the store. If etcd is down together with the coordinator, or the `run`
+**Limit.** A gap does not prove an outage of the store. If etcd is down together with the coordinator, or the `run`
 machine stops and has a server or clients, the 7 s are still excused.
-`test_outage_of_etcd_during_a_coordinator_crash_excuses_no_reply` is expected to fail.
+Such a reply is now [counted](scripted-reply-account.md) as unobserved.
 
 **A ring of pings was undone.** The agents of the store's and the clients' machines pinged each other, and the exemption also needed a
 gap in that ring. An independent tester (a model) cut the whole ring off from etcd and the store while `run` was killed, and got 17 false

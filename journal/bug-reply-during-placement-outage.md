@@ -12,7 +12,7 @@
 
 **Limits.** A fault of any server still excuses the reply if a placement table has changed in the meantime, since the file may have left that server, or if the log already has 32 deferred replies, which bounds the saved value. Both count as `file_outage`. Failed calls, which count only towards `max_error_fraction`, are not deferred.
 
-No fix was tried for either wrong `pass`, since `pending` in their place would hit correct stores too. `test_table_change_during_a_placement_outage_excuses_no_reply` and `test_legal_replies_during_a_placement_outage_excuse_no_other` are expected to fail, each beside a control that passes.
+No fix was tried for either wrong `pass`, since `pending` in their place would hit correct stores too. The first is now [counted](scripted-reply-account.md) as unobserved, and the second is decided.
 
 **Test.** `tests/coordinator/test_simulated_placement.py`, the first three tests.
 

@@ -10,12 +10,17 @@ from stamphunt.agent import metadata_monitor
 from stamphunt.agent.protocol import Crash
 from stamphunt.faults.timeline import Timeline
 from stamphunt.judge.files.entries import TimeSpan
+from stamphunt.judge.files.excuses import count_excused_reply
 from stamphunt.judge.files.fault_scope import compute_fault_spans, has_outage
+from stamphunt.judge.files.observations import judge_observations
+from stamphunt.model.obligations import ObligationAccount, UnobservedReason
 from tests.coordinator.test_monitor import Machines
+from tests.judge.files.test_excuses import create_empty_listing
+from tests.judge.files.test_file_log import HOLDERS, SPEC
 from tests.support.simulation.loop import SimulatedLoop
 
 
-def is_crash_excused(directory, tokens, machine_indexes=()):
+def compute_crash_spans(directory, tokens, machine_indexes=()):
     """`tokens` has each machine's contact token after the crash, or None if it does not answer."""
 
     async def crash_coordinator():
@@ -36,8 +41,11 @@ def is_crash_excused(directory, tokens, machine_indexes=()):
         await (successor := Timeline(machines._create_context("reader", 0))).load()
         return compute_fault_spans(machines._spec, successor.get_events, 3.5)
 
-    spans = SimulatedLoop().run_until_complete(crash_coordinator())
-    return has_outage(spans, TimeSpan(1, 1), [0], None)
+    return SimulatedLoop().run_until_complete(crash_coordinator())
+
+
+def is_crash_excused(*arguments):
+    return has_outage(compute_crash_spans(*arguments), TimeSpan(1, 1), [0], None)
 
 
 @pytest.mark.parametrize(
@@ -66,9 +74,19 @@ def test_gap_of_the_only_machine_with_clients_and_scanners_counts(tmp_path):
     assert is_crash_excused(tmp_path, ["0", "0", "1"], {"server": [2, 2, 2], "client": [2, 2, 2]})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing watched the machines")
-def test_outage_of_etcd_during_a_coordinator_crash_excuses_no_reply(tmp_path):
-    assert not is_crash_excused(tmp_path, ["1", "1", "1"])
+@pytest.mark.parametrize(
+    "tokens", [["1", "1", "1"], ["0", "0", "1"]], ids=["outage_of_etcd", "outage_of_a_server"]
+)
+def test_reply_during_a_contact_gap_is_unobserved(tmp_path, tokens):
+    """Only an outage of a server permits the reply, but one of etcd leaves a gap too."""
+    entry = create_empty_listing(TimeSpan(1, 1))
+    for name in "gap", "no_gap":
+        (tmp_path / name).mkdir()
+    assert any(judge_observations(SPEC, entry, compute_crash_spans(tmp_path / "no_gap", ["0"] * 3)))
+    spans = compute_crash_spans(tmp_path / "gap", tokens)
+    assert not any(judge_observations(SPEC, entry, spans))
+    replies = count_excused_reply(SPEC, entry, spans, [HOLDERS]).replies
+    assert replies == ObligationAccount(unobserved={UnobservedReason.FAULT_ON_PATH: 1})
 
 
 def test_contact_token_changes_with_a_gap_that_another_process_has_counted(monkeypatch):

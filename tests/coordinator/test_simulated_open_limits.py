@@ -1,7 +1,5 @@
-"""Wrong passes that remain: deferred replies about scripted files, and a repaired probe file."""
+"""A wrong pass that remains: a repaired probe file."""
 
-import errno
-import itertools
 from functools import partial
 from operator import methodcaller
 
@@ -9,33 +7,15 @@ import pytest
 
 from stamphunt.coordinator.probe_file_audit import ProbeFileAudit
 from tests.coordinator.test_simulated_known_limits import mark_open_defect
-from tests.coordinator.test_simulated_placement import (
-    HOLDER,
-    OTHER_SERVER,
-    create_case,
-    fail_create_before_placement_outage,
-)
 from tests.support.simulation.whole_run.adapter import SimulatedTarget
 from tests.support.simulation.whole_run.cases import Case
 from tests.support.simulation.whole_run.pool import run_cases
 from tests.support.simulation.whole_run.run import SimulatedRun
-from tests.support.simulation.whole_run.sessions import SimulatedFileSession
 from tests.support.simulation.whole_run.store import SimulatedStore
-from tests.support.simulation.whole_run.trees import PAGE_SIZE, create_error
+from tests.support.simulation.whole_run.trees import PAGE_SIZE
 from tests.support.verdicts import create_fault
 
 pytestmark = pytest.mark.slow
-
-OUTAGE_SECONDS = 12.0
-
-
-class FastScriptCase(Case):
-    """All scripts are in one log."""
-
-    def build_scenario(self):
-        scenario = super().build_scenario()
-        scenario["workload"] |= {"host_count": 1, "files": {"steps_per_second": 600}}
-        return scenario
 
 
 def run_case(case, variant):
@@ -44,46 +24,6 @@ def run_case(case, variant):
     if result.damage_count != 1 or result.report.outcome not in ("pass", "fail"):
         pytest.fail(f"{result.damage_count=}, {result.report=}")
     return result
-
-
-@pytest.mark.parametrize(
-    "should_move", [False, pytest.param(True, marks=mark_open_defect("the file may have moved"))]
-)
-def test_table_change_during_a_placement_outage_excuses_no_reply(should_move):
-    variant = partial(
-        fail_create_before_placement_outage, OTHER_SERVER, OUTAGE_SECONDS, should_move
-    )
-    result = run_case(create_case(OTHER_SERVER, follow_ups=()), variant)
-    assert result.report.outcome == "fail", result.report
-
-
-def fail_creates_during_placement_outage(legal_count):
-    """`legal_count` creations on the faulted server return EEXIST, and then one on others."""
-    create_file, numbers, legal_paths = SimulatedFileSession.create_file, itertools.count(), []
-
-    async def create_and_fail(session, path):
-        handle, store = await create_file(session, path), session.store
-        is_legal = HOLDER in store.get_script_group(path).copies
-        if store.is_available(HOLDER) or is_legal != (len(legal_paths) < legal_count):
-            return handle
-        if is_legal:
-            legal_paths.append(path)
-        elif next(numbers):
-            return handle
-        store.placement_outage_end = store.loop.time() + OUTAGE_SECONDS
-        store.defect.damage_count += not is_legal
-        raise create_error(errno.EEXIST, path)
-
-    SimulatedFileSession.create_file = create_and_fail
-
-
-@pytest.mark.parametrize(
-    "legal_count", [5, pytest.param(40, marks=mark_open_defect("a log defers only 32 replies"))]
-)
-def test_legal_replies_during_a_placement_outage_excuse_no_other(legal_count):
-    case = FastScriptCase(*create_case(HOLDER, follow_ups=()))
-    result = run_case(case, partial(fail_creates_during_placement_outage, legal_count))
-    assert result.report.outcome == "fail", result.report
 
 
 def repair_probe_block_in_continuation(returns):

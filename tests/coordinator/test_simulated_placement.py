@@ -4,13 +4,14 @@ import errno
 import itertools
 import math
 from functools import partial
+from unittest import mock
 
 import pytest
 
 from stamphunt.audit.files.environment import FileAuditEnvironment
 from stamphunt.audit.files.inspection import ScriptInspection
 from stamphunt.targets.preflight import Preflight
-from tests.coordinator.test_simulated_known_limits import mark_open_defect
+from stamphunt.workload.files.execution import ScriptExecution
 from tests.support.simulation.whole_run.adapter import SimulatedTarget
 from tests.support.simulation.whole_run.cases import (
     HEAL_WINDOW,
@@ -79,18 +80,6 @@ def test_reply_is_decided_after_a_placement_outage(server, should_move, expected
         assert result.report.outcome == result.follow_ups["check"].outcome == expected, result
 
 
-@pytest.mark.parametrize(
-    "placement",
-    ["table", pytest.param("extents", marks=mark_open_defect("the file may have moved"))],
-)
-def test_fault_of_another_data_server_excuses_no_reply(placement):
-    variant = partial(fail_create_before_placement_outage, OTHER_SERVER, 0.0)
-    [result] = run_cases([create_case(OTHER_SERVER, placement, follow_ups=())], variant)
-    if result.damage_count != 1:
-        pytest.fail(f"{result.damage_count=}")
-    assert result.report.outcome == "fail", result.report
-
-
 @pytest.mark.parametrize("command", ["verify", "continue"])
 def test_later_command_decides_a_reply_that_stayed_pending(command):
     variant = partial(run_command_after_long_outage, command)
@@ -105,6 +94,7 @@ def fail_placement_queries_of_suspects():
 
     fail_create_before_placement_outage(OTHER_SERVER, 0.0)
     FileAuditEnvironment.collect_evidence = fail_query
+    ScriptExecution._locate_files = mock.AsyncMock(return_value=())
 
 
 def test_undecided_reply_rules_out_pass_after_a_complete_audit():

@@ -22,6 +22,7 @@ from stamphunt.model.evidence import (
     RunEvidence,
 )
 from stamphunt.model.findings import WRITE_KINDS, FindingGroup, FindingKind
+from stamphunt.model.obligations import AccountName, ObligationAccount
 from stamphunt.model.records import RecordKind
 from stamphunt.model.scenario import Contract, Phase, Scenario, Waiver, WorkloadSettings
 from stamphunt.model.timeline import FaultEvent
@@ -79,7 +80,19 @@ def test_unchecked_share_at_the_limit_passes():
     assert decide_verdict(SPEC, evidence)[0] == "pass"
 
 
+def add_replies(**counts):
+    obligations = {AccountName.SCRIPTED_REPLIES: ObligationAccount(**counts)}
+    return structs.replace(EVIDENCE, obligations=obligations)
+
+
+def test_unobserved_share_at_the_limit_passes_and_is_shown():
+    outcome, reasons = decide_verdict(SPEC, add_replies(met=99, unobserved={"moved": 1}))
+    assert outcome == "pass"
+    assert reasons[1].startswith("1 of 100 scripted replies are unobserved (1 moved)")
+
+
 SHORTFALLS = {
+    "max_unobserved_fraction": add_replies(met=98, superseded=900, unobserved={"moved": 1}),
     "cannot be told from corruption": change_part(
         "history",
         accounting=Accounting(

@@ -125,7 +125,7 @@ class EvidenceCollector:
             probes=self._probes,
             audit=self._get_audit_evidence(),
             files=components.files.final_evidence,
-            obligations=dict(self._obligations),
+            obligations=self._obligations | components.files.get_obligations(),
         )
 
     def build_fault_evidence(self) -> FaultEvidence | None:

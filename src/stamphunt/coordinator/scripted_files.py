@@ -20,6 +20,7 @@ from stamphunt.findings.collector import FindingCollector
 from stamphunt.journal.client import JournalClient
 from stamphunt.metadata.stored_value import StoredValue
 from stamphunt.model.load_override import LoadOverride
+from stamphunt.model.obligations import AccountName, Obligations
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.scripted_files import FileEvidence
 from stamphunt.model.timeline import FaultView
@@ -115,6 +116,9 @@ class ScriptedFiles:
             gaps=self._environment.gaps,
         )
         return functools.reduce(FileEvidence.merge_evidence, [*self._host_evidence, *parts], shared)
+
+    def get_obligations(self) -> Obligations:
+        return {AccountName.SCRIPTED_REPLIES: self.get_evidence().replies} if self._auditors else {}
 
     def is_audited(self) -> bool:
         """Call it after `audit_files`."""

@@ -55,7 +55,7 @@ class UnfencedWrites:
                 await self._close_times.save_value(new_times | close_times)
 
     async def compute_deadline(self) -> float:
-        """Return when `late_write_window` ends for all unfenced writes, or -infinity without any."""
+        """Return when `late_write_window` ends for all unfenced writes; -infinity without any."""
         return max(await self._compute_block_deadline(), self._files.compute_step_deadline())
 
     async def _compute_block_deadline(self) -> float:

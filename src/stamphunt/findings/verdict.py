@@ -14,6 +14,7 @@ from stamphunt.model.evidence import (
     RunEvidence,
 )
 from stamphunt.model.findings import describe_unclassified
+from stamphunt.model.obligations import AccountName
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import Phase, Scenario, VerdictSettings, WorkloadSettings
 from stamphunt.model.units import format_duration
@@ -28,6 +29,7 @@ _PHASE_REASONS = {
     "final_audit": "the final audit has not finished",
 }
 _MAX_LISTED_ERRORS = 20
+_LIMITED_ACCOUNTS = (AccountName.SCRIPTED_REPLIES,)  # by verdict.max_unobserved_fraction
 
 
 def decide_verdict(spec: RunSpec, evidence: RunEvidence) -> tuple[Outcome, list[str]]:
@@ -52,6 +54,7 @@ def decide_verdict(spec: RunSpec, evidence: RunEvidence) -> tuple[Outcome, list[
     reasons = [*findings, *failures, *shortfalls, *pending]
     if evidence.phase == "done":  # last, because the others name the causes
         reasons += _list_accounting_shortfalls(spec.scenario.verdict, evidence)
+        reasons += _describe_unobserved(spec.scenario.verdict, evidence, beyond_limit=True)
     # Any other reason also explains why later evidence was not collected.
     reasons = reasons or _list_absent_parts(spec, evidence)
     notes = list_notes(spec, evidence)
@@ -71,7 +74,12 @@ def list_notes(spec: RunSpec, evidence: RunEvidence) -> list[str]:
         for group in evidence.finding_groups
         if group.waiver is not None
     ]
-    return [*_list_omissions(spec, evidence), *describe_tested_operations(spec, evidence), *waived]
+    return [
+        *_describe_unobserved(spec.scenario.verdict, evidence, beyond_limit=False),
+        *_list_omissions(spec, evidence),
+        *describe_tested_operations(spec, evidence),
+        *waived,
+    ]
 
 
 def _has_load_shortfall(spec: RunSpec, evidence: RunEvidence) -> bool:
@@ -235,6 +243,22 @@ def _list_accounting_shortfalls(limits: VerdictSettings, evidence: RunEvidence) 
                     f"checked ({account.describe_unchecked()}), which exceeds "
                     f"verdict.max_unchecked_fraction = {limits.max_unchecked_fraction}"
                 )
+
+
+def _describe_unobserved(
+    limits: VerdictSettings, evidence: RunEvidence, beyond_limit: bool
+) -> Iterator[str]:
+    """Yield a line for each account with unobserved obligations on that side of the limit."""
+    limit = limits.max_unobserved_fraction
+    for name, account in evidence.obligations.items():
+        is_selected = (account.unobserved_fraction > limit) == beyond_limit
+        if name in _LIMITED_ACCOUNTS and account.unobserved_count and is_selected:
+            yield (
+                f"{account.unobserved_count:,} of {account.due_count:,} {name.replace('_', ' ')} "
+                f"are unobserved ({account.describe_unobserved()}), which "
+                f"{'exceeds' if beyond_limit else 'is within'} "
+                f"verdict.max_unobserved_fraction = {limit}"
+            )
 
 
 def _list_omissions(spec: RunSpec, evidence: RunEvidence) -> Iterator[str]:

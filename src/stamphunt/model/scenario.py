@@ -73,6 +73,7 @@ class VerdictSettings(Section, frozen=True, kw_only=True):
     max_lost_outcome_fraction: Fraction = 0.01  # beyond it, coinciding faults are not tested
     min_narrow_bound_fraction: Fraction = 0.5  # of all operations, and of those during faults
     max_unchecked_fraction: Fraction = 0.1  # of each account, over the run and during faults
+    max_unobserved_fraction: Fraction = 0.01  # of the obligations in an account
     max_stall_fraction: Fraction = 0.5  # of the run's duration
     min_fault_coverage: Fraction = 0.0  # of the fault transitions, over all runs of a campaign
 

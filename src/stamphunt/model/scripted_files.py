@@ -7,6 +7,7 @@ from msgspec import Meta, Struct, field, structs
 
 from stamphunt.model.accounting import Accounting
 from stamphunt.model.extent_state import ExtentState
+from stamphunt.model.obligations import ObligationAccount
 from stamphunt.model.settings import Section
 
 # Every script also creates, reads, syncs and closes files.
@@ -79,6 +80,7 @@ class FileEvidence(Struct, kw_only=True):
     copies_audited: int = 0  # one per extent and replica
     pending_reasons: list[str] = []  # what the audit could not check
     gaps: list[str] = []  # which records are lost
+    replies: ObligationAccount = field(default_factory=ObligationAccount)  # the observations
     accounting: Accounting = field(default_factory=Accounting)
     accounting_during_faults: Accounting = field(default_factory=Accounting)
 
@@ -95,6 +97,7 @@ class FileEvidence(Struct, kw_only=True):
             last_error=other.last_error or self.last_error,
             pending_reasons=(self.pending_reasons + other.pending_reasons)[:_MAX_PENDING_REASONS],
             gaps=sorted({*self.gaps, *other.gaps}),
+            replies=self.replies + other.replies,
             accounting=self.accounting + other.accounting,
             accounting_during_faults=self.accounting_during_faults + other.accounting_during_faults,
             **sums,

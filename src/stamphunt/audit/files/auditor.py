@@ -10,6 +10,12 @@ from random import Random
 
 from msgspec import Struct, field, structs
 
+from stamphunt.audit.files.deferral import (
+    MAX_DEFERRED_ENTRY_COUNT,
+    MAX_REFERENCE_COUNT,
+    SuspectReference,
+    load_suspects,
+)
 from stamphunt.audit.files.environment import FileAuditEnvironment
 from stamphunt.audit.files.errors import count_errors, has_failed_step
 from stamphunt.audit.files.read_back import ReadBackResolver
@@ -21,17 +27,19 @@ from stamphunt.audit.files.worker import (
     READ_SCRIPTS,
     PageRequest,
     ScriptCheck,
+    ScriptPage,
     read_log_page,
 )
 from stamphunt.audit.timeouts import compute_landing_deadline, get_read_timeout
 from stamphunt.journal.client import JournalClient
-from stamphunt.judge.files.counts import count_observations, count_steps, count_syncs, count_totals
+from stamphunt.judge.files.counts import count_replies, count_steps, count_syncs, count_totals
 from stamphunt.judge.files.entries import CallCounts, FaultSpans, ScriptEntry, ScriptOutcome
 from stamphunt.judge.files.identity import SCRIPTS_PER_DIRECTORY
 from stamphunt.judge.files.log import ScriptCursor
 from stamphunt.judge.files.observations import UNKNOWN_FAULTS
 from stamphunt.metadata.stored_value import StoredValue
 from stamphunt.model.accounting import Account, Accounting, UncheckedReason
+from stamphunt.model.obligations import UnobservedReason
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.scripted_files import FileEvidence
 from stamphunt.runtime.exemptions import count_exemption
@@ -49,7 +57,6 @@ _MAX_EARLY_SCRIPTS = 256  # that wait for their early check
 _SAMPLE_SCRIPTS = 128  # per shard
 _SAVE_INTERVAL_SECONDS = 10.0
 _MAX_SAVED_SCRIPTS = 1000  # a cursor with more running scripts could exceed a request of etcd
-_MAX_DEFERRED_SUSPECTS = 32  # likewise
 
 
 class _ShardProgress(Struct):
@@ -62,6 +69,14 @@ class _ShardProgress(Struct):
     deferred_suspects: list[ScriptEntry] = []  # before the cursor; they wait for their placement
     # Run seconds by which every unknown step of this run has failed or timed out, or 0 without any.
     unknown_step_seconds: float = 0.0
+    deferred_references: list[SuspectReference] = []  # those beyond `deferred_suspects`
+
+    def list_deferred_flags(self) -> list[bool]:
+        """Return `is_during_fault` of each deferred reply."""
+        observations = [entry.observations[0] for entry in self.deferred_suspects]
+        return [item.is_during_fault for item in observations] + [
+            item.is_during_fault for item in self.deferred_references
+        ]
 
 
 class ScriptShardAuditor:
@@ -105,7 +120,10 @@ class ScriptShardAuditor:
             empty, gaps = Accounting(), self._progress.counts.gaps
             audit = structs.replace(self._audit, accounting=empty, accounting_during_faults=empty)
             return FileEvidence(gaps=gaps).merge_evidence(audit)
-        deferred = _count_suspects(self._progress.deferred_suspects, UncheckedReason.AUDIT_PENDING)
+        flags = self._progress.list_deferred_flags()
+        deferred = count_replies(
+            flags, UnobservedReason.UNKNOWN_LOCATION, UncheckedReason.AUDIT_PENDING
+        )
         return self._progress.counts.merge_evidence(self._audit).merge_evidence(deferred)
 
     def compute_step_deadline(self) -> float:
@@ -348,12 +366,16 @@ class ScriptShardAuditor:
             progress, index = await self._stored.load_value(), self._spec.continuation_index
             if progress.continuation_index != index:
                 counts = FileEvidence(gaps=progress.counts.gaps)
-                if suspects := progress.deferred_suspects:  # this run decides and counts them
-                    flags = [entry.observations[0].is_during_fault for entry in suspects]
+                if flags := progress.list_deferred_flags():  # this run decides and counts them
                     calls = CallCounts(read_count=len(flags), fault_read_count=sum(flags))
                     counts = counts.merge_evidence(count_totals(calls))
-                progress = _ShardProgress(progress.cursor, index, counts, progress.end_positions)
-                progress.deferred_suspects = suspects
+                progress = structs.replace(
+                    progress,
+                    continuation_index=index,
+                    counts=counts,
+                    audit_position=0,
+                    unknown_step_seconds=0.0,
+                )
             self._progress, self._is_loaded = progress, True
 
     async def _judge_page(self) -> bool:
@@ -364,17 +386,15 @@ class ScriptShardAuditor:
             page = await self._call_worker(READ_SCRIPTS, request, _PAGE_TIMEOUT_SECONDS)
             if page.suspects or page.failed_observations or any(map(has_failed_step, page.ended)):
                 await environment.refresh_faults()
-            deferred = list(progress.deferred_suspects)
-            results = await gather_results(
-                [self._resolve_suspects(page.suspects, deferred), count_errors(environment, page)]
-            )
+            counts, undecided = await self._resolve_suspects(page.suspects)
+            results = [counts, await count_errors(environment, page)]
+            results.append(self._defer_suspects(undecided))  # with no wait until the cursor moves
             if self._spec.continuation_index in progress.end_positions:
                 results.append(_count_late_syncs(page.counts))
             else:  # the audit does not cover later entries
                 self._record_unknown_steps(page.ended)
             counts = functools.reduce(FileEvidence.merge_evidence, results, page.counts)
             progress.cursor, progress.counts = page.cursor, progress.counts.merge_evidence(counts)
-            progress.deferred_suspects = deferred
             self._ended += page.ended
             return page.is_last
 
@@ -387,29 +407,69 @@ class ScriptShardAuditor:
             seconds = now + delays[outcome]
             progress.unknown_step_seconds = max(progress.unknown_step_seconds, seconds)
 
+    def _defer_suspects(self, suspects: dict[int, ScriptEntry]) -> FileEvidence:
+        """`suspects` are by index in the page at the cursor. Count those beyond the limits."""
+        progress, excess_flags = self._progress, []
+        for index, entry in suspects.items():
+            is_during_fault = entry.observations[0].is_during_fault
+            if len(progress.deferred_suspects) < MAX_DEFERRED_ENTRY_COUNT:
+                progress.deferred_suspects.append(entry)
+            elif len(progress.deferred_references) < MAX_REFERENCE_COUNT:
+                reference = SuspectReference(progress.cursor.position, index, is_during_fault)
+                progress.deferred_references.append(reference)
+            else:
+                excess_flags.append(is_during_fault)
+        return count_replies(
+            excess_flags, UnobservedReason.UNKNOWN_LOCATION, UncheckedReason.FILE_OUTAGE
+        )
+
     async def _retry_deferred_suspects(self) -> bool:
-        """Return whether any was decided."""
+        """Return whether any was decided. References remain only beside a full list of entries."""
         async with self._lock:
-            progress, deferred = self._progress, list[ScriptEntry]()
-            if not (suspects := progress.deferred_suspects):
-                return False
-            await self._environment.refresh_faults()
-            counts = await self._resolve_suspects(suspects, deferred, is_deferred=True)
-            progress.counts = progress.counts.merge_evidence(counts)
-            progress.deferred_suspects = deferred
-            return len(deferred) < len(suspects)
+            progress, is_changed = self._progress, False
+            while progress.deferred_suspects:
+                await self._environment.refresh_faults()
+                counts, undecided = await self._resolve_suspects(progress.deferred_suspects, True)
+                is_changed |= len(undecided) < len(progress.deferred_suspects)
+                entries, lost_counts = await self._load_references(len(undecided))
+                progress.counts = progress.counts.merge_evidence(counts).merge_evidence(lost_counts)
+                progress.deferred_suspects = [*undecided.values(), *entries]
+                if not entries:
+                    break
+            return is_changed
+
+    async def _load_references(self, entry_count: int) -> tuple[list[ScriptEntry], FileEvidence]:
+        """Remove the references that fit beside `entry_count` entries, and count the lost ones."""
+        references, entries = self._progress.deferred_references, list[ScriptEntry]()
+        lost_flags: list[bool] = []
+        end = 0
+        while batch := references[
+            end : end + MAX_DEFERRED_ENTRY_COUNT - entry_count - len(entries)
+        ]:
+            pairs = list(zip(batch, await load_suspects(batch, self._read_page), strict=True))
+            entries += [entry for _, entry in pairs if entry]
+            lost_flags += [item.is_during_fault for item, entry in pairs if not entry]
+            end += len(batch)
+        del references[:end]
+        return entries, count_replies(
+            lost_flags, UnobservedReason.HISTORY_LOST, UncheckedReason.HISTORY_LOST
+        )
+
+    async def _read_page(self, position: int) -> ScriptPage:
+        request = PageRequest(self._shard, ScriptCursor(position))
+        return await self._call_worker(READ_SCRIPTS, request, _PAGE_TIMEOUT_SECONDS)
 
     async def _resolve_suspects(
-        self, suspects: list[ScriptEntry], deferred: list[ScriptEntry], is_deferred: bool = False
-    ) -> FileEvidence:
-        """Add the undecided `suspects` to `deferred`, and return the counts of the others."""
+        self, suspects: list[ScriptEntry], is_deferred: bool = False
+    ) -> tuple[FileEvidence, dict[int, ScriptEntry]]:
+        """Return the counts of the decided `suspects`, and the others by index."""
         results = await gather_results(
             resolve_observation(self._environment, entry, is_deferred) for entry in suspects
         )
-        deferred += [entry for entry, item in zip(suspects, results, strict=True) if item is None]
-        excess = _count_suspects(deferred[_MAX_DEFERRED_SUSPECTS:], UncheckedReason.FILE_OUTAGE)
-        del deferred[_MAX_DEFERRED_SUSPECTS:]
-        return functools.reduce(FileEvidence.merge_evidence, filter(None, results), excess)
+        counts = functools.reduce(
+            FileEvidence.merge_evidence, filter(None, results), FileEvidence()
+        )
+        return counts, {i: entry for i, entry in enumerate(suspects) if results[i] is None}
 
     async def _call_worker(
         self, method: Method[Request, Response], request: Request, timeout: float
@@ -424,11 +484,6 @@ class ScriptShardAuditor:
                 logger.info("%s failed on %s: %s", method.name, name, error)
                 self._node_index = node_index + 1
                 await asyncio.sleep(_RETRY_SECONDS)
-
-
-def _count_suspects(suspects: list[ScriptEntry], reason: UncheckedReason) -> FileEvidence:
-    observations = [entry.observations[0] for entry in suspects]
-    return count_observations(observations, reason) if observations else FileEvidence()
 
 
 def _count_late_syncs(counts: FileEvidence) -> FileEvidence:

@@ -175,6 +175,10 @@ class FileAuditEnvironment:
         self.record_data_servers()
         return self._data_servers
 
+    def get_directory_sets(self) -> Collection[tuple[int, ...]]:
+        """Return the replica sets, beside a script's own, over which a directory may be spread."""
+        return get_placement_cache(self.context).index.set_counts if self.moves_extents else ()
+
     def list_servers(self, inspection: ScriptInspection) -> set[int] | None:
         """Return the servers that may have held the files a moment ago, or None if any may."""
         sets = list_replica_sets(inspection.locations.values(), self.spec.contract.replica_count)

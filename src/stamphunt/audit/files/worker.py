@@ -18,7 +18,7 @@ from stamphunt.audit.files.inspection import (
 from stamphunt.journal.client import HistoryLostError, JournalClient
 from stamphunt.judge.files.bounds import get_final_bounds
 from stamphunt.judge.files.content import ScriptContent
-from stamphunt.judge.files.counts import count_observations, count_steps, count_syncs, count_totals
+from stamphunt.judge.files.counts import count_replies, count_steps, count_syncs, count_totals
 from stamphunt.judge.files.entries import (
     CallCounts,
     EntryBatch,
@@ -35,6 +35,7 @@ from stamphunt.judge.files.final_state import (
 from stamphunt.judge.files.identity import ScriptId
 from stamphunt.judge.files.log import FrameDecoder, ScriptCursor
 from stamphunt.judge.files.observations import NO_FAULTS, is_suspect
+from stamphunt.model.obligations import ObligationResult
 from stamphunt.model.scripted_files import FileEvidence
 from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.method import Method
@@ -132,7 +133,7 @@ class ScriptLogWorker:
         gaps = [f"records of scripted files were lost, in shard {shard}"] * log_page.has_gap
         cursor = ScriptCursor(log_page.next_position, cursor.hosts)
         page = ScriptPage(cursor, FileEvidence(gaps=gaps), log_page.is_last)
-        calls, legal = CallCounts(), []
+        calls, legal_flags = CallCounts(), []
         for batch in (item for item in log_page.messages if isinstance(item, EntryBatch)):
             is_new, entries = cursor.is_new_batch(batch), batch.entries + batch.detached_entries
             page.ended += cursor.apply_batch(batch)
@@ -168,13 +169,13 @@ class ScriptLogWorker:
                             read_count=1, fault_read_count=int(item.is_during_fault)
                         )
                 elif is_new:
-                    legal.append(item)
+                    legal_flags.append(item.is_during_fault)
             await asyncio.sleep(0)
         if request.end_position is None:
             for counts in (
                 count_steps(spec, page.ended),
                 count_totals(calls),
-                count_observations(legal),
+                count_replies(legal_flags, ObligationResult.MET),
             ):
                 page.counts = page.counts.merge_evidence(counts)
         return page

@@ -12,7 +12,13 @@ from stamphunt.judge.files.entries import (
     SyncWindow,
     TimeSpan,
 )
-from stamphunt.judge.files.fault_scope import has_crash, has_outage, may_lose_steps, select_holders
+from stamphunt.judge.files.fault_scope import (
+    has_crash,
+    has_outage,
+    may_invalidate_open_files,
+    may_lose_steps,
+    select_holders,
+)
 from stamphunt.judge.files.rule import StepBounds
 from stamphunt.judge.files.script import CONCURRENT_STEPS, DATA_STEPS, WRITE_STEPS, Script, StepKind
 from stamphunt.model.scenario import Contract
@@ -47,6 +53,10 @@ def get_observation_bounds(
     if observation.query.kind is QueryKind.STEP:  # the writer's own caches are current
         synced_step = script.find_last_step(StepKind.SYNC_DIRECTORY, completed_count)
         name_step = synced_step if is_disturbed else completed_count
+    if is_outage and (opened_seconds := observation.opened_seconds) is not None:
+        is_outage = may_invalidate_open_files(
+            faults, observation.span, opened_seconds, entry.client_index
+        )
     return StepBounds(
         name_step=name_step,
         size_step=size_step,

@@ -1,18 +1,17 @@
 """Counts the steps, the syncs and the observations of scripts for the verdict."""
 
 from collections import Counter
-from collections.abc import Iterable
 
 from stamphunt.judge.files.entries import (
     CallCounts,
     ScriptEntry,
-    ScriptObservation,
     ScriptOutcome,
     SyncWindow,
 )
 from stamphunt.judge.files.generator import generate_script
 from stamphunt.judge.files.script import Script, StepKind
 from stamphunt.model.accounting import Account, Accounting, UncheckedReason
+from stamphunt.model.obligations import ObligationAccount, ObligationResult, UnobservedReason
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scripted_files import FileEvidence
 
@@ -49,17 +48,27 @@ def count_totals(calls: CallCounts) -> FileEvidence:
     )
 
 
-def count_observations(
-    observations: Iterable[ScriptObservation], reason: UncheckedReason | None = None
+def count_replies(
+    fault_flags: list[bool],
+    result: ObligationResult | UnobservedReason,
+    reason: UncheckedReason | None = None,
 ) -> FileEvidence:
-    """Count them as checked, or as unchecked for `reason`."""
-    flags = [item.is_during_fault for item in observations]
+    """`fault_flags` has each observation's `is_during_fault`. With `reason`, it is unchecked."""
+    if isinstance(result, UnobservedReason):
+        replies = ObligationAccount.from_result(
+            ObligationResult.UNOBSERVED, len(fault_flags), result
+        )
+    else:
+        replies = ObligationAccount.from_result(result, len(fault_flags))
     overall, during_faults = (
         Accounting(reads=Account(unchecked={reason: count}) if reason else Account(checked=count))
-        for count in (len(flags), sum(flags))
+        for count in (len(fault_flags), sum(fault_flags))
     )
     return FileEvidence(
-        observations_judged=len(flags), accounting=overall, accounting_during_faults=during_faults
+        observations_judged=len(fault_flags),
+        replies=replies,
+        accounting=overall,
+        accounting_during_faults=during_faults,
     )
 
 

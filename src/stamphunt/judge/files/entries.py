@@ -66,6 +66,12 @@ class ScriptObservation(Struct, array_like=True):
     requested_at: float = 0.0  # on the writer's monotonic clock
     is_during_fault: bool = False  # of any part of the store; only for the accounting
     is_read_back: bool = False  # of the final audit
+    # Of a STEP that uses an open file: run seconds, not after the oldest one was opened.
+    opened_seconds: float | None = None
+    # The script's servers just after an answer that is illegal without faults, if they are known.
+    servers: tuple[int, ...] = ()
+    # Of a listing: another script's observation of the same reply is illegal without faults too.
+    is_duplicate: bool = False
 
     @property
     def needs_audit_faults(self) -> bool:
@@ -144,6 +150,8 @@ class NodeSpans(Struct, array_like=True):
     crashes: list[TimeSpan] = []  # when the node may have lost unsynced steps
     faults: list[TimeSpan] = []
     outages: list[TimeSpan] = []  # the faults with their heal windows
+    slowdowns: list[TimeSpan] = []  # of its disk; they are not in `faults`, since they lose no step
+    contact_gaps: list[TimeSpan] = []  # the `faults` that may have concerned only the checker
 
 
 class FaultSpans(Struct, array_like=True, tag=1):

@@ -19,6 +19,7 @@ MAX_SPAN_COUNT = 2_000_000  # 38 MB in one journal append; 72 hours on 400 serve
 _INSTANT_ACTIONS = ("kill", "power_loss", "wipe_disk")  # they lose data only when they begin
 # A process may have died at any time during these.
 _CRASH_ACTIONS = ("crash", "unreachable", "metadata_outage", "external", "syscall_fault")
+_CONTACT_ACTIONS = ("unreachable", "metadata_outage")
 _HOOK_MARGIN_SECONDS = 1.0  # a hook may return before its fault takes effect
 _NO_SPANS = NodeSpans()
 
@@ -51,7 +52,7 @@ def compute_fault_spans(
             add_span(shared.outages, unobserved)
     faults = ((e, index) for e in iterate_events() if not e.skipped for index in e.node_indexes)
     for number, (event, index) in enumerate(faults, 1):
-        if number % (MAX_SPAN_COUNT // 4) == 0:  # an event adds up to three spans
+        if number % (MAX_SPAN_COUNT // 4) == 0:  # an event adds up to four spans
             spans = limit_spans(spans, MAX_SPAN_COUNT)
             shared = NodeSpans(crashes=spans.losses, outages=spans.outages)
         if event.role == "metadata":
@@ -71,8 +72,10 @@ def compute_fault_spans(
         span = TimeSpan(span.begin, span.end + unnoticed_seconds * overlaps_any(span, stopped))
         if event.action == "command":  # it may move any file, and takes no server away
             node = shared
-        elif event.action != "slow_disk":
-            add_span(node.faults, span)
+        else:
+            add_span(node.slowdowns if event.action == "slow_disk" else node.faults, span)
+        if event.action in _CONTACT_ACTIONS:
+            add_span(node.contact_gaps, span)
         deadline = extend_deadline(stalls, span.end, event.heal_window_seconds)
         add_span(node.outages, TimeSpan(span.begin, deadline))
     return limit_spans(spans, MAX_SPAN_COUNT)
@@ -143,6 +146,37 @@ def has_outage(
     nodes = [faults.hosts.get(index % faults.host_count, _NO_SPANS) for index in clients]
     nodes += [faults.servers.get(index, _NO_SPANS) for index in servers or faults.servers]
     return any(overlaps_any(span, item) for item in [faults.outages, *(n.outages for n in nodes)])
+
+
+def may_invalidate_open_files(
+    faults: FaultSpans, span: TimeSpan, opened_seconds: float, client_index: int
+) -> bool:
+    """Return whether a fault can reach files that were open from `opened_seconds` through `span`.
+
+    A server's fault cannot if it had ended before the open and before all unsynced steps. Other
+    faults count with their heal windows: a mount may open a file before it learns that its session
+    has expired, and a command may still be moving the file.
+    """
+    if has_outage(structs.replace(faults, servers={}), span, [client_index], None):
+        return True
+    period = TimeSpan(min(opened_seconds, span.begin) - _HOOK_MARGIN_SECONDS, span.end)
+    nodes = faults.servers.values()
+    return any(overlaps_any(period, item) for n in nodes for item in (n.faults, n.slowdowns))
+
+
+def has_unavailable_set(
+    faults: FaultSpans, span: TimeSpan, replica_sets: Iterable[Collection[int]]
+) -> bool:
+    """Return whether all servers of one of the complete `replica_sets` had a proven fault."""
+    period = TimeSpan(span.begin - _HOOK_MARGIN_SECONDS, span.end)
+    servers = {
+        index
+        for index, node in faults.servers.items()
+        if overlaps_any(period, node.faults) and not overlaps_any(period, node.contact_gaps)
+    }
+    return len(servers) >= faults.copy_count and any(
+        len(item) >= faults.copy_count and servers.issuperset(item) for item in replica_sets
+    )
 
 
 def has_crash(faults: FaultSpans, span: TimeSpan, client_index: int) -> bool:

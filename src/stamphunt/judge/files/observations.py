@@ -50,10 +50,12 @@ def select_own_names(entry: ScriptEntry, query: FileQuery, answer: FileAnswer) -
 def judge_observations(
     spec: RunSpec, entry: ScriptEntry, faults: FaultSpans, servers: Collection[int] | None = None
 ) -> Iterator[IllegalAnswer]:
+    """`servers` hold the script's files, unless an observation names them. None means any."""
     for item in entry.observations:
         content = ScriptContent(spec.layout.run_id, entry.script_id)
         contract = spec.get_script_contract(entry.continuation_index)
-        bounds = get_observation_bounds(content.script, entry, item, contract, faults, servers)
+        holders = item.servers or servers
+        bounds = get_observation_bounds(content.script, entry, item, contract, faults, holders)
         for violation in list_violations(content, bounds, item.query, item.answer):
             yield IllegalAnswer(
                 violation=violation,

@@ -44,6 +44,7 @@ from stamphunt.judge.files.script import (
     DATA_STEPS,
     NAME_STEPS,
     OPTIONAL_STEPS,
+    PATH_STEPS,
     REMOVING_STEPS,
     StepKind,
 )
@@ -69,6 +70,7 @@ _MAX_PEER_CACHE_SECONDS = 3.0  # a longer wait for caches would delay the drain
 _PAUSE_TICK_SECONDS = 0.1  # scripts that resume together share their wake-ups
 _TIMEOUT_ERROR = TimeoutError(errno.ETIMEDOUT, STEP_TIMEOUT_TEXT)
 _TAIL_LENGTH = 64 << 10
+_LOCATION_TIMEOUT_SECONDS = 1.0
 _LATE_ANSWER_SECONDS = 5.0  # beyond `operation_timeout`
 _REPLY_MARGIN_SECONDS = 1.0  # for another host to report that the store's call has timed out
 
@@ -113,6 +115,7 @@ class ScriptExecution:
         self._open_call: asyncio.Future[None] | None = None  # done when the issued step returns
         self._completion_times: list[float] = []
         self._open_windows: dict[StepKind, SyncWindow] = {}  # by the kind of the awaited sync
+        self._opened_seconds = 0.0  # run seconds, not after the oldest open file was opened
         self._queries = TaskSet()
         self._has_exempt_sync = self._has_ended = False
 
@@ -186,6 +189,8 @@ class ScriptExecution:
             self._open_windows.setdefault(sync_kind, SyncWindow(number, TimeSpan(begin, begin)))
             if self._random.random() < _RACE_PROBABILITY:
                 self._start_query()
+        if not self._issuer.has_open_files():
+            self._opened_seconds = self._link.get_earliest_seconds()
         self._issued_count = number
         if step.kind is StepKind.READ:
             query = FileQuery(QueryKind.OWN_READ, step.name, step.offset, step.length)
@@ -226,18 +231,24 @@ class ScriptExecution:
     async def _check_crashes(self) -> None:
         """Record where the files are while that is known, and stop after an exempt sync."""
         await self._link.wait_for_update()
-        faults, observer = self._link.control.recent_faults, self._environment.observer
         if unlocated := [item for item in self._list_exempt_windows() if not item.replica_sets]:
-            with contextlib.suppress(RpcError, TimeoutError):  # then any server may hold them
-                async with asyncio.timeout(self._spec.scenario.workload.operation_timeout):
-                    locations = await observer.locate_files(self._entry.script_id)
-                sets = list_replica_sets([item for _, item in locations], faults.copy_count)
-                windows = [
-                    structs.replace(item, replica_sets=sets) if item in unlocated else item
-                    for item in self._entry.sync_windows
-                ]
-                self._entry = structs.replace(self._entry, sync_windows=windows)
+            sets = await self._locate_files(self._spec.scenario.workload.operation_timeout)
+            windows = [
+                structs.replace(item, replica_sets=sets) if sets and item in unlocated else item
+                for item in self._entry.sync_windows
+            ]
+            self._entry = structs.replace(self._entry, sync_windows=windows)
         self._has_exempt_sync |= bool(self._list_exempt_windows())
+
+    async def _locate_files(self, timeout: float) -> tuple[tuple[int, ...], ...]:
+        """Return the replica sets of the script's files, or none if any server may hold them."""
+        try:
+            async with asyncio.timeout(timeout):
+                locations = await self._environment.observer.locate_files(self._entry.script_id)
+        except (RpcError, TimeoutError):
+            return ()
+        copy_count = min(self._spec.contract.replica_count, len(self._spec.server_names))
+        return list_replica_sets([item for _, item in locations], copy_count)
 
     async def _call_store(self, number: int) -> bytes:
         timeout = self._spec.scenario.workload.operation_timeout
@@ -245,6 +256,8 @@ class ScriptExecution:
         step = self._content.script.get_step(number)
         query = FileQuery(QueryKind.STEP, step.name or self._recent_names[-1])
         observation = self._begin_observation(query, self._step_client_index)
+        if step.kind not in PATH_STEPS:
+            observation.opened_seconds = self._opened_seconds
         self._open_call = open_call = self._failure.get_loop().create_future()
         try:
             if step.kind is StepKind.PEER_APPEND:  # the peer tracks that call
@@ -331,9 +344,14 @@ class ScriptExecution:
         except RpcError as error:
             self._record_failure(observation, isinstance(error, FileQueryError))
         else:
+            observation = self._end_observation(observation, answer)
+            is_recorded = False
             for neighbor, item in neighbors.items():
-                neighbor._record_answer(item, answer, only_if_suspect=True)
-            await self._record_after_open_step(self._end_observation(observation, answer))
+                if neighbor._is_suspect(item := neighbor._end_observation(item, answer)):
+                    neighbor._record_observation(structs.replace(item, is_duplicate=is_recorded))
+                    is_recorded = True
+            observation.is_duplicate = is_recorded
+            await self._record_after_open_step(observation)
 
     async def _record_after_open_step(self, item: ScriptObservation) -> None:
         """A reader may see the effect of a step's failure before the writer gets the error."""
@@ -382,12 +400,8 @@ class ScriptExecution:
             )
         )
 
-    def _record_answer(
-        self, observation: ScriptObservation, answer: FileAnswer, only_if_suspect: bool = False
-    ) -> None:
-        observation = self._end_observation(observation, answer)
-        if not only_if_suspect or self._is_suspect(observation):
-            self._record_observation(observation)
+    def _record_answer(self, observation: ScriptObservation, answer: FileAnswer) -> None:
+        self._record_observation(self._end_observation(observation, answer))
 
     def _end_observation(
         self, observation: ScriptObservation, answer: FileAnswer
@@ -410,3 +424,10 @@ class ScriptExecution:
         add_entry(structs.replace(self._entry, observations=[observation]), calls)
         if any(isinstance(piece, bytes) for piece in observation.answer.pieces):
             recorder.send_entries()
+        elif not self._environment.observer.moves_extents and self._is_suspect(observation):
+            self._queries.start_task(self._add_servers(observation))
+
+    async def _add_servers(self, observation: ScriptObservation) -> None:
+        """Complete the spooled `observation`. Its batch does not wait, and may go without them."""
+        sets = await self._locate_files(_LOCATION_TIMEOUT_SECONDS)
+        observation.servers = tuple(sorted(set[int]().union(*sets)))

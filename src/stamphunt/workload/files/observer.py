@@ -41,6 +41,7 @@ from stamphunt.metadata.store import MetadataUnavailableError
 from stamphunt.model.accounting import UncheckedReason
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.exemptions import count_exemption
+from stamphunt.targets.extents import ExtentTarget
 from stamphunt.targets.file_protocol import FileSession, UncachedFileSession
 from stamphunt.targets.protocol import Target
 from stamphunt.transport.task_set import TaskSet
@@ -63,6 +64,8 @@ class FileObserver:
         self._context = context
         self._layout = context.spec.layout
         self._target = target
+        # Then a location says nothing about the moment before.
+        self.moves_extents = isinstance(target, ExtentTarget)
         self._sessions: dict[int, FileSession] = {}  # by client index
         self._session_lock = asyncio.Lock()
         self.store_calls = TaskSet()  # that may outlast their timeout
@@ -251,6 +254,7 @@ class LoadObserver:
                 True,
                 span,
                 is_read_back=True,
+                is_duplicate=is_spooled,
             )
             is_spooled |= self._spool_answer(entry, item, answer, is_late=False)
         return is_spooled

@@ -76,6 +76,9 @@ class StepIssuer:
                 )
         return b""
 
+    def has_open_files(self) -> bool:
+        return bool(self._handles)
+
     async def release_handle(self) -> None:
         """Close the files of a script that has failed."""
         while self._handles:
