@@ -21,37 +21,37 @@ def list_nodes_from(first: int, node_count: int) -> list[int]:
     return [(first + step) % node_count for step in range(node_count)]
 
 
-class Message(Struct, frozen=True, array_like=True, gc=False):
+class _JournalMessage(Struct, frozen=True, array_like=True, gc=False):
     pass
 
 
-class LocateRequest(Message, frozen=True):
+class LocateRequest(_JournalMessage, frozen=True):
     shard: int
     minimum_epoch: int
     committed_position: int  # the highest that the client has seen; exposes old disks
 
 
-class AppendRequest(Message, frozen=True):
+class AppendRequest(_JournalMessage, frozen=True):
     shard: int
     epoch: int
     data: bytes
 
 
-class ReadRequest(Message, frozen=True):
+class ReadRequest(_JournalMessage, frozen=True):
     shard: int
     position: int
     max_records: int
     wait_seconds: float
 
 
-class ReadResponse(Message, frozen=True):
+class ReadResponse(_JournalMessage, frozen=True):
     data: bytes
     committed_position: int
     age_seconds: float = 0.0
     resume_position: int | None = None  # set if the requested records are lost
 
 
-class NodeStatus(Message, frozen=True):
+class NodeStatus(_JournalMessage, frozen=True):
     incarnation: int  # random, new at each start of the process
     is_writable: bool
     commit_seconds: float  # see `Replica.get_commit_seconds`
@@ -60,7 +60,7 @@ class NodeStatus(Message, frozen=True):
     supported_shards: list[int]  # whose leader this node hears as a neighbor
 
 
-class ReplicateRequest(Message, frozen=True):
+class ReplicateRequest(_JournalMessage, frozen=True):
     segment: SegmentId
     incarnation: int  # of the receiver, when the segment was opened
     offset: int
@@ -69,26 +69,26 @@ class ReplicateRequest(Message, frozen=True):
     blocks: dict[int, bytes]  # by offset: blocks that `data` completes, already compressed
 
 
-class LockRequest(Message, frozen=True):
+class LockRequest(_JournalMessage, frozen=True):
     segment: SegmentId
     incarnation: int  # of the receiver, when the segment was opened
     committed_offset: int
 
 
-class LockResponse(Message, frozen=True):
+class LockResponse(_JournalMessage, frozen=True):
     length: int  # durable here, and the end of an append
     committed_offset: int
     is_continuous: bool  # the process has run since the segment was opened
     is_intact: bool  # nothing shows that the copy is damaged, old or from another disk
 
 
-class FetchRequest(Message, frozen=True):
+class FetchRequest(_JournalMessage, frozen=True):
     segment: SegmentId
     offset: int
     max_records: int
 
 
-class StoreRequest(Message, frozen=True):
+class StoreRequest(_JournalMessage, frozen=True):
     segment: SegmentId
     offset: int  # the start of a chunk
     boundary: int

@@ -50,7 +50,7 @@ class HeldDelta(Struct, array_like=True, eq=False):
     toggled: Int64Array  # the addresses that are added or removed
 
 
-class FaultInterval(Struct, frozen=True, array_like=True):
+class FaultSpan(Struct, frozen=True, array_like=True):
     server: int | None  # None if it may affect any block
     begin_seconds: float
     end_seconds: float  # infinite while the fault lasts
@@ -58,7 +58,7 @@ class FaultInterval(Struct, frozen=True, array_like=True):
 
 class FaultState(Struct, frozen=True, kw_only=True):
     # By event ID: the faults under which a write that has no outcome yet may have been issued.
-    intervals: dict[str, FaultInterval] = {}
+    intervals: dict[str, FaultSpan] = {}
     # Where errors are expected, because of a fault or an open heal window.
     excused_servers: list[int] = []
     excuses_all_servers: bool = False

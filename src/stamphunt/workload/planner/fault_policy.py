@@ -7,7 +7,7 @@ from stamphunt.model.fault_event import CHECKER_PROCESS_DETAIL, FaultEvent, coll
 from stamphunt.model.placement_index import PlacementIndex
 from stamphunt.model.run import RunSpec
 from stamphunt.model.timeline import FaultView
-from stamphunt.workload.messages import FaultInterval, FaultState, RecoveryStage, Steering
+from stamphunt.workload.messages import FaultSpan, FaultState, RecoveryStage, Steering
 from stamphunt.workload.pacing import MAX_SCAN_INTERVAL_SECONDS
 
 _MAX_FAILOVER_SECONDS = 5.0
@@ -52,7 +52,7 @@ class FaultPolicy:
             moved_servers = []  # no extent has left or reached a faulty server
         return FaultState(
             intervals={
-                event.id: FaultInterval(
+                event.id: FaultSpan(
                     event.index if event.role == "server" and is_complete else None,
                     event.begin_seconds,
                     _get_end(event),
