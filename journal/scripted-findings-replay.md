@@ -4,7 +4,8 @@ The question was whether `examples/*/scripted-files.toml` get false findings. Fo
 wrapper logged every system call on a scripted file, with its times, arguments and reply. A separate program, which
 imports nothing of stamphunt, repeated the changes on tmpfs. It flagged a reply if no state of the tmpfs file, from
 the last `fsync` before the open to the last call that had begun, has that name, size or byte. A finding counts as
-confirmed if a reply of the same script was flagged in the same respect. Neither program is kept.
+confirmed if a reply of the same script was flagged in the same respect. Neither program is kept, but
+[the tests' oracle](real-store-tests.md) does the same.
 
 | Store | Load | Scripts | Confirmed | Not confirmed |
 |---|---|---|---|---|

@@ -1,16 +1,10 @@
 """The scenarios of `examples/`, against GlusterFS, MooseFS and CephFS.
 
-No result may depend on whether a race in a store occurs. So a test either avoids what triggers a
-defect of `docs/store-defects.md`, or takes the expected findings from the store's disks.
+No result may depend on whether a race in a store occurs, so `confirm_run` decides each run.
 """
 
-import contextlib
-import itertools
 import shutil
-import stat
-import time
 import tomllib
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -21,16 +15,18 @@ from benchmarks.support.scenarios import (
     read_json_lines,
     run_scenario,
 )
-from examples.compare_copies import find_differing_blocks, list_bricks, list_copies
+from examples.compare_copies import find_differing_blocks, list_copies
 from tests.support.real_stores import (
     HOST_CONFIG_PATH,
     SHARDED,
     STORE_DIRECTORY,
     call_store,
+    confirm_run,
+    confirm_verdict,
     enter_store,
     read_example,
 )
-from tests.support.runs import Run, run_command, wait_until
+from tests.support.runs import Run, run_command
 
 BLOCK_SIZE = 4096
 # With several servers down at once, MooseFS can lose chunks, and GlusterFS writes.
@@ -53,67 +49,8 @@ def start_example(directory, store_name, scenario_name, **overrides):
     return Run(directory).start(path, "--host-config", HOST_CONFIG_PATH)
 
 
-def list_absent_copies():
-    """Return (name, brick) of each file that is empty or absent there, but not on both peers."""
-
-    def has_data(path):
-        with contextlib.suppress(FileNotFoundError):
-            status = path.stat()  # the sticky bit marks a link, or an unfinished migration's target
-            return status.st_size > 0 and not status.st_mode & stat.S_ISVTX
-        return False
-
-    bricks, absent = list_bricks(), set()
-    names = {str(path.relative_to(brick)) for brick in bricks for path in brick.glob("stamp*/f*")}
-    for name, first in itertools.product(names, range(0, len(bricks), 3)):
-        lacking = [brick for brick in bricks[first : first + 3] if not has_data(brick / name)]
-        if len(lacking) == 1:
-            absent.add((name, str(lacking[0])))
-    return absent
-
-
-def watch_absent_copies(run, min_seconds):
-    """Return the copies that GlusterFS lacks throughout the phase `heal_window`.
-
-    That phase follows all faults, and must last `min_seconds` by this process's clock.
-    A client's lookup heals them, so the disks show nothing after the read-back.
-    """
-    samples, times = [], []
-
-    def add_sample():
-        phase, absent = run.read_status()["phase"], list_absent_copies()
-        if phase == run.read_status()["phase"] == "heal_window":
-            samples.append(absent)
-            times.append(time.monotonic())
-        return phase in ("final_audit", "done")
-
-    wait_until(add_sample, 600)
-    return set.intersection(*samples) if times and times[-1] - times[0] >= min_seconds else set()
-
-
-def is_absent_copy(finding, absent_copies):
-    wrong = [item for item in finding["replicas"] if item["state"] != "correct"]
-    copies = {(finding["file"], item["server"].partition(":")[2]) for item in wrong}
-    is_missing = {item["state"] for item in wrong} == {"missing"}
-    is_overdue = finding["kind"] in ("late_heal", "missing_replica")
-    return is_overdue and is_missing and copies <= absent_copies
-
-
-def check_findings_against_disks(run, moves_data=False, absent_copies=frozenset()):
-    """Require `pass`, or exactly the mismatches that are on the disks. Return the verdict.
-
-    A migration of GlusterFS sometimes leaves one, or one of `absent_copies`. Moving files can be
-    compared only in part.
-    """
-    run.process.wait()
-    findings = [item for item in run.read_findings() if not item["waiver"]]
-    mismatches = [item for item in findings if not is_absent_copy(item, absent_copies)]
-    assert [item for item in mismatches if item["kind"] != "replica_mismatch"] == []
-    reported = {(item["file"], item["block"]) for item in mismatches}
-    if not moves_data:
-        assert reported == find_differing_blocks()
-    elif reported:
-        assert reported <= find_differing_blocks()
-    verdict = run.wait_for_verdict("fail" if findings else "pass")
+def confirm_compared_run(run):
+    verdict = confirm_run(run)
     assert verdict["counts"]["replica_blocks_verified"] > 0
     return verdict
 
@@ -185,12 +122,8 @@ def test_store_passes_generated_faults_while_it_rebalances(
         run.wait_for_load_seconds(15)
         run.wait_for_status(lambda status: list_generated_actions(status) == {"kill", "pause"})
         run.wait_for_status(has_enough_writes)
-        with ThreadPoolExecutor() as executor:
-            executor.submit(run_command, "finish", run.directory)
-            # Of the heal window of 40 s. The status shows a phase up to a second late.
-            absent_copies = watch_absent_copies(run, 38) if store_name == "gluster" else set()
-        verdict = check_findings_against_disks(run, moves_data=True, absent_copies=absent_copies)
-    assert verdict["verdict"] == "pass" or store_name == "gluster"
+        run_command("finish", run.directory)
+        verdict = confirm_compared_run(run)
     assert list_generated_actions(verdict) == {"kill", "pause"}
 
 
@@ -207,7 +140,7 @@ def test_store_passes_the_faults_that_follow_from_its_description(request, tmp_p
     if enter_store(request, store_name, SERVER_COUNT=3):
         overrides = {"duration": "25s", "contract": {"heal_window": "25s"}, "faults": faults}
         with start_example(tmp_path, store_name, "healthy", **overrides) as run:
-            verdict = run.wait_for_verdict("pass")
+            verdict = confirm_run(run)
         events = [event for event in verdict["faults"] if event["planned"]]
         assert {event["id"][0] for event in events if event["confirmed"]} == set("01234")
         assert {event["id"][0] for event in events if event["triggered_seconds"]} == set("012")
@@ -225,7 +158,7 @@ def test_store_passes_the_faults_that_follow_from_its_description(request, tmp_p
 def test_changed_byte_is_located(request, tmp_path, store_name, variables, offset):
     if enter_store(request, store_name, **variables):
         with start_example(tmp_path, store_name, "healthy", contract={"heal_window": "4s"}) as run:
-            run.wait_for_verdict("pass")
+            confirm_run(run)
         path = get_store_path("f2")
         verify_changed_byte(tmp_path, path, offset, call_store("change_byte", path, offset))
 
@@ -234,8 +167,9 @@ def test_changed_byte_is_located(request, tmp_path, store_name, variables, offse
 def test_gluster_passes_and_its_new_brick_is_verified(request, tmp_path, scenario_name):
     if enter_store(request, "gluster", SERVER_COUNT=3):
         with start_example(tmp_path, "gluster", scenario_name) as run:
-            verdict = check_findings_against_disks(run)
-        assert verdict["verdict"] == "pass" or scenario_name == "add-brick"
+            verdict = confirm_compared_run(run)
+        reported = {(item["file"], item["block"]) for item in run.read_findings()}
+        assert find_differing_blocks() <= reported
         # The waiver of add-brick.toml has no action, so it also covers findings outside the fault.
         [fault] = [fault for fault in verdict["faults"] if fault["action"] == "command"]
         heal_deadline = fault["end_seconds"] + fault["heal_window_seconds"]
@@ -252,7 +186,7 @@ def test_second_run_continues_after_a_restart_and_a_replaced_brick(request, tmp_
     with Run(tmp_path) as run:
         run.start(tmp_path / "long.toml").wait_for_load_seconds(3)
         assert run_command("finish", run.directory).returncode == 0
-        run.wait_for_verdict("pass")
+        confirm_run(run)
     call_store("call_for_all_servers", "hook_kill", "hook_restart")
     call_store("command_replace_brick", 1)
     described_bricks = set(tomllib.loads(HOST_CONFIG_PATH.read_text())["servers"])
@@ -268,8 +202,8 @@ def test_second_run_continues_after_a_restart_and_a_replaced_brick(request, tmp_
     call_store("invert_byte", copy, 30_000)
     assert run_command("status", run.directory).returncode == 1
     shutil.rmtree(*run.directory.glob("verify-*"))  # the failed verification
-    verdict = run_scenario(settings, tmp_path / "repaired", "--continue-from", run.directory)
-    assert verdict["verdict"] == "pass" and verdict["counts"]["block_writes_acknowledged"] > 0
+    run_scenario(settings, tmp_path / "repaired", "--continue-from", run.directory)
+    assert confirm_verdict(tmp_path / "repaired")["counts"]["block_writes_acknowledged"] > 0
 
 
 def test_moosefs_without_any_chunk_fails_a_client_only_run(request, tmp_path):
@@ -284,7 +218,7 @@ def test_moosefs_without_any_chunk_fails_a_client_only_run(request, tmp_path):
         },
         "faults": [{"at": "2s", "action": "wipe_disk", "nodes": [*range(5)], "duration": "1s"}],
     }
-    verdict = run_scenario(settings, tmp_path / "run", "--host-config", HOST_CONFIG_PATH)
-    assert verdict["verdict"] == "fail", verdict["reasons"]
+    run_scenario(settings, tmp_path / "run", "--host-config", HOST_CONFIG_PATH)
+    assert confirm_verdict(tmp_path / "run")["verdict"] == "fail"
     findings = read_json_lines(tmp_path / "run/findings.jsonl")
     assert "unreadable_block" in {finding["kind"] for finding in findings}

@@ -301,7 +301,7 @@ def find_illegal_reads(record):
     ]
 
 
-def _contradicts_other_read(writes, reads, stamp, begin):
+def contradicts_other_read(writes, reads, stamp, begin):
     """A read orders `stamp` before an overlapping write that was acknowledged before `begin`."""
     acknowledged = {item.stamp: item for item in writes if item.status == "OK" and item.end < begin}
     acknowledged.pop(stamp, None)
@@ -324,7 +324,7 @@ def find_unproven_findings(record, findings):
         intervals = [(item.begin, item.end) for item in reads[key] if item.stamp == stamp]
         return any(
             not is_legal_content(writes[key], stamp, 0, begin, end)
-            or _contradicts_other_read(writes[key], reads[key], stamp, begin)
+            or contradicts_other_read(writes[key], reads[key], stamp, begin)
             for begin, end in (intervals if finding["source"] == "read" else [(math.inf, math.inf)])
         )
 

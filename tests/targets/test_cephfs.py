@@ -14,7 +14,7 @@ from stamphunt.targets.cephfs.target import locate_object
 from stamphunt.targets.protocol import ReplicaUnavailableError, allocate_buffer
 from stamphunt.targets.store_queries import run_program
 from tests.independent.real_stores.test_gluster_absent_files import run_scenario
-from tests.support.real_stores import STORE_DIRECTORY, call_store, enter_store
+from tests.support.real_stores import STORE_DIRECTORY, call_store, confirm_command, enter_store
 
 
 @pytest.mark.slow
@@ -90,4 +90,4 @@ def test_osd_that_is_down_and_out_needs_no_storage(request, tmp_path):
     run_program("ceph", "osd", "out", "1")
     target = {"adapter": "cephfs", "osd_template": f"{STORE_DIRECTORY}/disk{{id}}"}
     result = run_scenario(tmp_path, {"target": target})
-    assert result.returncode == 0, result.stdout + result.stderr
+    confirm_command(result, tmp_path / "run")

@@ -16,7 +16,7 @@ from stamphunt.targets.moosefs.chunks import MooseChunkReader
 from stamphunt.targets.moosefs.master import query_chunks
 from stamphunt.targets.protocol import allocate_buffer
 from tests.independent.real_stores.test_gluster_absent_files import run_scenario
-from tests.support.real_stores import STORE_DIRECTORY, call_store, enter_store
+from tests.support.real_stores import STORE_DIRECTORY, call_store, confirm_command, enter_store
 from tests.support.runs import run_command, wait_until
 
 KEY = "000000000000000A_00000002"
@@ -128,7 +128,7 @@ def test_findings_are_the_copies_that_moosefs_does_not_serve(request, tmp_path):
     target = {"adapter": "moosefs", "chunkservers": chunkservers}
     workload = {"file_count": 5, "files": {"operations": ["write"]}}
     result = run_scenario(tmp_path, {"target": target, "workload": workload})
-    assert result.returncode in (0, 1), result.stdout + result.stderr  # a mount can fail the run
+    confirm_command(result, tmp_path / "run")
     (directory,) = STORE_DIRECTORY.glob("A/stamphunt-*")
     chunks = query_chunks([*directory.glob("f?"), *directory.glob("s*-*/*")])
     scripted_path = next(path for path in chunks if path.parent != directory and 0 in chunks[path])

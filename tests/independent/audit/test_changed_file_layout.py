@@ -11,6 +11,7 @@ from tests.support.real_stores import (
     SHARDED,
     STORE_DIRECTORY,
     call_store,
+    confirm_command,
     enter_store,
     read_example,
 )
@@ -37,18 +38,18 @@ def write_scenario(directory, store_name, operation):
     return path
 
 
-def assert_command_passes(*arguments):
-    result = run_command(*arguments)
-    assert result.returncode == 0, result.stdout + result.stderr
+def confirm_scenario(scenario, directory, *arguments):
+    result = run_command("run", scenario, "--output-directory", directory, *arguments)
+    confirm_command(result, directory)
 
 
 def test_continuation_passes_with_a_new_cephfs_layout(request, tmp_path):
     if not enter_store(request, "cephfs", SERVER_COUNT=3):
         return
-    command = "run", write_scenario(tmp_path, "cephfs", "append"), "--output-directory"
-    assert_command_passes(*command, tmp_path / "first")
+    scenario = write_scenario(tmp_path, "cephfs", "append")
+    confirm_scenario(scenario, tmp_path / "first")
     os.setxattr(STORE_DIRECTORY / "A", "ceph.dir.layout.pool_namespace", b"second")
-    assert_command_passes(*command, tmp_path / "second", "--continue-from", tmp_path / "first")
+    confirm_scenario(scenario, tmp_path / "second", "--continue-from", tmp_path / "first")
 
 
 @pytest.mark.parametrize("enables_shards", [False, True])
@@ -56,13 +57,13 @@ def test_unsharded_files_pass_after_sharding_is_enabled(request, tmp_path, enabl
     if not enter_store(request, "gluster", SERVER_COUNT=3):
         return
     scenario = write_scenario(tmp_path, "gluster", "sparse_write")
-    assert_command_passes("run", scenario, "--output-directory", tmp_path / "run")
+    confirm_scenario(scenario, tmp_path / "run")
     if enables_shards:
         call_store("run_gluster", "volume", "set", "v", "features.shard", "on")
         for mount_name in "AB":
             graph_path = STORE_DIRECTORY / mount_name / ".meta/graphs/active/volfile"
             call_store("wait_until", "grep", "-q", "features/shard", graph_path)
-    assert_command_passes("verify", tmp_path / "run")
+    confirm_command(run_command("verify", tmp_path / "run"), tmp_path / "run/verify")
 
 
 async def test_deleted_file_of_a_sharded_volume_is_not_read_as_a_shard(request, tmp_path):

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from benchmarks.support.scenarios import format_scenario, merge_settings
-from tests.support.real_stores import SHARDED, STORE_DIRECTORY, enter_store
+from tests.support.real_stores import SHARDED, STORE_DIRECTORY, confirm_command, enter_store
 from tests.support.runs import run_command
 
 pytestmark = pytest.mark.slow
@@ -47,7 +47,7 @@ def test_empty_scripted_file_that_one_brick_lacks_fails(request, tmp_path, is_sh
         return
     workload = {"files": {"operations": ["rename"], "steps_per_second": 40}}
     result = run_scenario(tmp_path, {"workload": workload})
-    assert result.returncode == 0, result.stdout + result.stderr
+    confirm_command(result, tmp_path / "run")
     subprocess.run(["gluster", "volume", "heal", "v", "disable"], check=True)
     remove_brick_file(BRICKS[2], min(Path(BRICKS[2]).glob("stamphunt-*/s*/*")))
     result = run_command("verify", tmp_path / "run")

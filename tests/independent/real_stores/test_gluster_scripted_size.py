@@ -5,7 +5,7 @@ import os
 
 import pytest
 
-from tests.support.real_stores import SHARDED, STORE_DIRECTORY, enter_store
+from tests.support.real_stores import SHARDED, STORE_DIRECTORY, confirm_command, enter_store
 from tests.support.runs import run_command
 
 SIZE_ATTRIBUTE = "trusted.glusterfs.shard.file-size"
@@ -38,7 +38,7 @@ def run_scripts(directory):
     scenario = directory / "scenario.toml"
     scenario.write_text(SCENARIO)
     result = run_command("run", scenario, "--output-directory", directory / "run")
-    assert result.returncode in (0, 1), result.stdout + result.stderr
+    confirm_command(result, directory / "run")
     restore_size_attributes()
 
 

@@ -9,7 +9,7 @@ import pytest
 from benchmarks.support.scenarios import read_json_lines
 from tests.independent.real_stores.test_gluster_absent_files import BRICKS, run_scenario
 from tests.independent.real_stores.test_gluster_scripted_size import run_scripts, verify_copies
-from tests.support.real_stores import SHARDED, enter_store
+from tests.support.real_stores import SHARDED, confirm_command, enter_store
 from tests.support.runs import run_command
 
 pytestmark = pytest.mark.slow
@@ -31,7 +31,7 @@ def test_wrong_shard_attribute_on_one_brick_fails(request, tmp_path, file_name, 
     if not enter_store(request, "gluster", SERVER_COUNT=3, **SHARDED):
         return
     result = run_scenario(tmp_path, {})
-    assert result.returncode == 0, result.stdout + result.stderr
+    confirm_command(result, tmp_path / "run")
     subprocess.run(["gluster", "volume", "heal", "v", "disable"], check=True)
     (path,) = Path(BRICKS[2]).glob(f"stamphunt-*/{file_name}")
     if size is None:

@@ -5,7 +5,13 @@ import os
 import pytest
 
 from benchmarks.support.scenarios import read_json_lines
-from tests.support.real_stores import SHARDED, STORE_DIRECTORY, call_store, enter_store
+from tests.support.real_stores import (
+    SHARDED,
+    STORE_DIRECTORY,
+    call_store,
+    confirm_command,
+    enter_store,
+)
 from tests.support.runs import run_command
 
 SIZE_ATTRIBUTE = "trusted.glusterfs.shard.file-size"
@@ -29,7 +35,7 @@ def test_wrong_file_size_on_any_brick_fails(request, tmp_path):
     scenario, directory = tmp_path / "scenario.toml", tmp_path / "run"
     scenario.write_text(SCENARIO)
     result = run_command("run", scenario, "--output-directory", directory)
-    assert result.returncode == 0, result.stdout + result.stderr
+    confirm_command(result, directory)
     for index in range(3):  # only one of them serves the mount's reads
         (path,) = STORE_DIRECTORY.glob(f"disk{index}/brick/stamphunt-*/f0")
         value = os.getxattr(path, SIZE_ATTRIBUTE)

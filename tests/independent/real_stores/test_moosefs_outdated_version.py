@@ -6,7 +6,7 @@ from benchmarks.support.scenarios import read_json_lines
 from stamphunt.targets.moosefs.chunks import MooseChunkReader
 from stamphunt.targets.moosefs.master import query_chunks
 from tests.independent.real_stores.test_gluster_absent_files import run_scenario
-from tests.support.real_stores import STORE_DIRECTORY, enter_store
+from tests.support.real_stores import STORE_DIRECTORY, confirm_command, enter_store
 from tests.support.runs import run_command
 
 CHUNK_ID = "000000000000000A"
@@ -41,8 +41,7 @@ def test_chunk_file_with_an_outdated_version_is_no_copy(request, tmp_path, patte
         workload["files"] = {"operations": ["write"]}
     target = {"adapter": "moosefs", "chunkservers": CHUNKSERVERS}
     result = run_scenario(tmp_path, {"target": target, "workload": workload})
-    # The mount's own defects can fail the run: see docs/store-defects.md.
-    assert result.returncode in (0, 1), result.stdout + result.stderr
+    confirm_command(result, tmp_path / "run")
     files = query_chunks(sorted(STORE_DIRECTORY.glob(f"A/stamphunt-*/{pattern}")))
     index, path = max((index, path) for path, chunks in files.items() for index in chunks)
     key, servers = files[path][index].key, list(CHUNKSERVERS)[:outdated_count]
