@@ -1,5 +1,7 @@
 # The checker joined a block from two reads, and reported its own mix
 
+[Short replies](short-replies.md) has replaced this fix, and closed its limits.
+
 Found by an independent tester (a model).
 
 **How it showed.** A linearizable store whose reads end at each multiple of 10,000 bytes got `corrupt_block` without any fault.

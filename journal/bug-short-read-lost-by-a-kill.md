@@ -1,5 +1,7 @@
 # The first blocks of a short read were lost if the client was killed during the remainder
 
+[Short replies](short-replies.md) has replaced this fix, and closed its limits.
+
 **Found by** an independent tester (a model).
 
 **Symptom.** A read of several blocks returned one corrupt block. The call for the remainder took 8 s, and the client was killed after

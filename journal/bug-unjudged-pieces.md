@@ -1,5 +1,7 @@
 # Replies that were part of a split read were not judged
 
+[Short replies](short-replies.md) has replaced this fix, and closed its limits.
+
 **Found by** a model, from reading the code, and by an independent tester (a model), whose store passed with 7 short replies of
 random bytes.
 

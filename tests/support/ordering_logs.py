@@ -26,6 +26,7 @@ from stamphunt.model.records import (
     make_control_record,
 )
 from stamphunt.stamp.blocks import identify_bytes
+from stamphunt.stamp.pieces import BlockPiece, identify_piece
 
 LAYOUT = Layout(
     run_id=7,
@@ -60,14 +61,14 @@ def count_misordered(replies, true_begins, true_ends):
 
 
 class LogJudge:
-    def __init__(self, log, directory, consistency="linearizable"):
+    def __init__(self, log, directory, consistency="linearizable", layout=LAYOUT):
         self.log = log
         self.violations = []
         self._directory = directory
         directory.mkdir(exist_ok=True)
-        self._index = OperationIndex(LAYOUT, ContentStore(directory))
+        self._index = OperationIndex(layout, ContentStore(directory))
         self._index.add_records(0, log)
-        self._open_judge(Judge(LAYOUT, consistency, directory / "judge"), OrderingStage(LAYOUT))
+        self._open_judge(Judge(layout, consistency, directory / "judge"), OrderingStage(layout))
 
     def create_reader(self, end_position):
         async def read_records(position, max_records):
@@ -107,7 +108,10 @@ class RecordBuffer:
         writer, number, flags = split_stamp(operation)[0], 0, 0
         if kind not in UNNUMBERED_KINDS:
             number = self._numbers[writer] = self._numbers[writer] + 1
-        if data is not None:
+        if isinstance(data, BlockPiece):
+            content, flags = identify_piece(LAYOUT, address, data), FLAG_HAS_PAYLOAD
+            data = data.encode_payload()
+        elif data is not None:
             content, flags = identify_bytes(LAYOUT, address, data), FLAG_HAS_PAYLOAD
         self.rows.append((address, content, operation, number, count, kind, flags, *times))
         if data is not None:

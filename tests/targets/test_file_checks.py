@@ -127,12 +127,12 @@ async def test_call_times_enclose_the_read_but_not_the_size_check():
     assert 0 < completion.issued_at[0] <= read_time <= completion.completed_at[0] < size_check_time
 
 
-async def test_failed_size_check_and_partial_block_are_reported_as_exemptions():
+async def test_failed_size_check_is_an_exemption_and_a_partial_block_is_none():
     class FailingSizeClient(MinimalClient):
         def get_size(self, path):
             raise OSError(errno.EIO, "no size")
 
-    clients = {MinimalClient(): 0, FailingSizeClient(): 1, MinimalClient(9): 1}
+    clients = {MinimalClient(): 0, FailingSizeClient(): 1, MinimalClient(9): 0}
     for client, expected_count in clients.items():
         batch = await run_requests(ThreadedSession(client, LAYOUT), (0, 1), checks_file_sizes=True)
         assert batch.exemptions == ["incomplete_read"] * expected_count

@@ -28,7 +28,7 @@ from stamphunt.judge.events import EventLog
 from stamphunt.judge.ordering.stage import OrderingStage
 from stamphunt.judge.results import Violation
 from stamphunt.model.arrays import Int64Array, RecordArray
-from stamphunt.model.content import SEQUENCE_BITS, WRITER_LIMIT
+from stamphunt.model.content import SEQUENCE_BITS, WRITER_LIMIT, Defect, is_piece
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.layout import Layout
 from stamphunt.model.records import RECORD_DTYPE, RecordKind
@@ -170,6 +170,9 @@ class ShardExporter:
         is_reported = self._invalid_reads.select_present(
             records["address"][indexes], log_positions[indexes] % _LATE_OFFSET
         )
+        for index in indexes[is_reported].tolist():
+            if is_piece(records["content"].item(index)):
+                records["content"][index] -= Defect.CORRUPT
         for index in indexes[~is_reported].tolist() if self._refused_stamps else ():
             read = records["address"].item(index), records["operation"].item(index)
             if kinds[index] == RecordKind.READ_RESULT and read in self._refused_stamps:

@@ -27,7 +27,7 @@ from stamphunt.judge.rule.classifier import Classifier, Subject
 from stamphunt.judge.rule.state import JudgeState
 from stamphunt.judge.sorted_runs import NO_KEY
 from stamphunt.model.arrays import BoolArray, Int64Array, RecordArray
-from stamphunt.model.content import PREFILL_STAMP
+from stamphunt.model.content import PREFILL_STAMP, is_piece
 from stamphunt.model.layout import Layout
 from stamphunt.model.records import (
     FLAG_HAS_PAYLOAD,
@@ -317,6 +317,8 @@ class Judge(FailureGuard):
             return self._classifier.apply_changed_read(subject)
         if reason == dispatch.INVALID_READ:
             data = _get_payload(records, index) if flags & FLAG_HAS_PAYLOAD else None
+            if is_piece(content):
+                return self._classifier.classify_piece(subject, data)
             is_whole = data is not None and len(data) == self.layout.block_size
             return self._classifier.classify_invalid_read(subject, data if is_whole else None)
         if reason == dispatch.ILLEGAL_OUTCOME:

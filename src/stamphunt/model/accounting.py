@@ -25,7 +25,7 @@ class UncheckedReason(StrEnum):
     LARGE_HOLE = "large_hole"  # holes of scripted files that were read only near their ends
     FOREIGN_NAME = "foreign_name"  # listed names that belong to none of the judged scripts
     UNFENCED_WRITE = "unfenced_write"  # fences delayed by an unknown location or a client's limit
-    INCOMPLETE_READ = "incomplete_read"  # failed size checks, and partial blocks of short reads
+    INCOMPLETE_READ = "incomplete_read"  # failed or skipped size checks
     PREFLIGHT_FILE = "preflight_file"  # its blocks whose copies were not compared at the end
     UNKNOWN_LOCATION = "unknown_location"  # extents that the polls leave out, and failed polls
     RECHECK_LIMIT = "recheck_limit"  # suspect blocks and scripts that are left to the final audit

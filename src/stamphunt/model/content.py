@@ -5,7 +5,8 @@
 * A negative value is anything else: `-(digest << 3 | defect)`. Equal bytes have equal IDs.
 
 The digest of `Defect.FILE` says what a client saw: 0 for no file, 1 for an end of file at an
-unknown offset, and otherwise the file's size plus 2.
+unknown offset, and otherwise the file's size plus 2. The defect 0 marks a piece of a block, which
+may be legal; see `stamp.pieces`.
 """
 
 from enum import IntEnum
@@ -55,8 +56,17 @@ def split_stamp(stamp: int) -> tuple[int, int]:
 
 
 def get_defect(content: int) -> Defect:
-    """Return the defect of a negative content ID."""
-    return Defect(-content & 7)
+    """Return the defect of a negative content ID. That of a piece is CORRUPT."""
+    return Defect(-content & 7 or Defect.CORRUPT)
+
+
+def encode_piece_digest(digest: int) -> int:
+    """Return the content ID of a piece that identifies no version."""
+    return -(digest % _MAX_DIGEST + 1 << _DEFECT_BITS)
+
+
+def is_piece(content: int) -> bool:
+    return content < 0 and not content & 7
 
 
 def encode_file_size(size: int) -> int:

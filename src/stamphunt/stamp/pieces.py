@@ -1,88 +1,94 @@
-"""Identifies the version of a part of a block."""
+"""Pieces: the parts of a block that short replies return.
 
-import contextlib
-import itertools
+A piece of one version has that version's content ID. Only the history can tell whether any other
+piece is legal, so it has a content ID for which `is_piece` holds, and a payload.
+"""
 
-from stamphunt.model.content import SECTOR_SIZE, ZEROS
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from xxhash import xxh3_64_intdigest
+
+from stamphunt.model.content import SECTOR_SIZE, ZEROS, encode_piece_digest
 from stamphunt.model.layout import Layout
 from stamphunt.stamp.blocks import generate_block
 from stamphunt.stamp.kernels import HEADER_WORDS, decode_payload_stamp
 
 _WORD_SIZE = 8
 _STAMP_OFFSET = (HEADER_WORDS - 1) * _WORD_SIZE
-_MIN_ZERO_COUNT = 2 * _WORD_SIZE  # a written version can have fewer zeros in a row
-_TAIL_SIZE = 2 * HEADER_WORDS * _WORD_SIZE  # so that it has whole payload words at any offset
+# At any offset, such a piece has two whole words that depend on the version. One word decodes to
+# some stamp whatever its bytes are, so the second must confirm it.
+MIN_IDENTIFYING_SIZE = _STAMP_OFFSET + 3 * _WORD_SIZE
 
 
-class CorruptPieceError(Exception):
-    """The bytes are part of no version of their block."""
+class BlockPiece(NamedTuple):
+    start: int  # in bytes, from the start of the block
+    data: bytes
+
+    @property
+    def end(self) -> int:
+        return self.start + len(self.data)
+
+    def encode_payload(self) -> bytes:
+        return self.start.to_bytes(_WORD_SIZE, "little") + self.data
+
+    @classmethod
+    def decode_payload(cls, payload: bytes) -> "BlockPiece":
+        return cls(int.from_bytes(payload[:_WORD_SIZE], "little"), payload[_WORD_SIZE:])
 
 
-def identify_piece(layout: Layout, address: int, start: int, piece: bytes) -> int | None:
-    """Return the content ID of `piece`, which is at byte `start` of the block at `address`.
-
-    Return None if it is too short to identify a version. Raises CorruptPieceError.
-    """
-    if not any(piece):
-        return ZEROS if len(piece) >= _MIN_ZERO_COUNT else None
-    end, template = start + len(piece), generate_block(layout, address, 1)
-    for offset in range(start + -start % _WORD_SIZE, end - _WORD_SIZE + 1, _WORD_SIZE):
-        sector_offset = offset % SECTOR_SIZE
-        if sector_offset < _STAMP_OFFSET:
-            continue
-        stamp = int.from_bytes(piece[offset - start :][:_WORD_SIZE], "little")
-        if sector_offset > _STAMP_OFFSET:
-            header = template[offset - sector_offset :][:_STAMP_OFFSET]
-            stamp = decode_payload_stamp(header, sector_offset // _WORD_SIZE, stamp)
-        if stamp >> 63 or generate_block(layout, address, stamp)[start:end] != piece:
-            raise CorruptPieceError
+def identify_piece(layout: Layout, address: int, piece: BlockPiece) -> int:
+    """Return the content ID of `piece`, which is a part of the block at `address`."""
+    stamp = _decode_stamp(layout, address, piece)
+    if stamp is not None:
         return stamp
-    for offset, value in enumerate(piece, start):
-        if offset % SECTOR_SIZE < _STAMP_OFFSET and value != template[offset]:
-            raise CorruptPieceError
-    return None
+    return encode_piece_digest(xxh3_64_intdigest(piece.encode_payload(), seed=address))
 
 
-def identify_pieces(
-    layout: Layout, address: int, data: bytes, ends: list[int]
-) -> list[tuple[slice, int]]:
-    """Return the span and content ID of each identifiable piece. Raises CorruptPieceError."""
-    return [
-        (slice(start, end), content)
-        for start, end in itertools.pairwise([0, *ends])
-        if (content := identify_piece(layout, address, start, data[start:end])) is not None
-    ]
-
-
-def _find_last_stamped_word(piece: bytes) -> int:
-    """Return the offset of the last whole word of `piece` that depends on the version."""
-    offset = len(piece) - len(piece) % _WORD_SIZE - _WORD_SIZE
-    while offset % SECTOR_SIZE < _STAMP_OFFSET:
-        offset -= _WORD_SIZE
-    return offset
-
-
-def pad_invalid_piece(layout: Layout, address: int, piece: bytes) -> bytes | None:
-    """Return a block that starts with `piece`, and is a legal mix if `piece` is part of one.
-
-    Return None if `piece` has one version, or if the padding could cause a false finding.
-    """
-    with contextlib.suppress(CorruptPieceError):
-        identify_piece(layout, address, 0, piece)
-        return None
-    with contextlib.suppress(CorruptPieceError):
-        start = max(len(piece) - _TAIL_SIZE, 0)
-        if (content := identify_piece(layout, address, start, piece[start:])) is not None:
-            return piece + generate_block(layout, address, content)[len(piece) :]
-    with contextlib.suppress(CorruptPieceError):
-        # One word decodes to some version even if it is corrupt, so it must repeat the first one.
-        if (content := identify_piece(layout, address, 0, piece[:_TAIL_SIZE])) is not None:
-            block, start = generate_block(layout, address, content), _find_last_stamped_word(piece)
-            if piece[start:] == block[start : len(piece)]:
-                return piece + block[len(piece) :]
-    template = generate_block(layout, address, 1)
-    has_wrong_header = any(
-        offset % SECTOR_SIZE < _STAMP_OFFSET and value not in (0, template[offset])
-        for offset, value in enumerate(piece)
+def list_edge_stamps(layout: Layout, address: int, piece: BlockPiece) -> list[int]:
+    """Return the versions that the first and the last bytes of `piece` identify."""
+    size = MIN_IDENTIFYING_SIZE
+    edges = (
+        BlockPiece(piece.start, piece.data[:size]),
+        BlockPiece(piece.end - size, piece.data[-size:]),
     )
-    return piece.ljust(layout.block_size, b"\0") if has_wrong_header else None
+    return [stamp for edge in edges if (stamp := _decode_stamp(layout, address, edge)) is not None]
+
+
+def complete_piece(layout: Layout, address: int, piece: BlockPiece, stamps: Sequence[int]) -> bytes:
+    """Return a block with `piece`, continued at each end by the best match among `stamps`.
+
+    The block is one of `stamps`, or a mix of them, if and only if `piece` is part of such a block.
+    """
+    found = np.frombuffer(piece.data, np.uint8)
+    first = last = bytes(layout.block_size)
+    first_length = last_length = -1
+    for stamp in stamps:
+        block = generate_block(layout, address, stamp)
+        offsets = np.flatnonzero(found != np.frombuffer(block[piece.start : piece.end], np.uint8))
+        if not len(offsets):
+            return block
+        if offsets[0] > first_length:
+            first, first_length = block, offsets[0]
+        if len(found) - 1 - offsets[-1] > last_length:
+            last, last_length = block, len(found) - 1 - offsets[-1]
+    return first[: piece.start] + piece.data + last[piece.end :]
+
+
+def _decode_stamp(layout: Layout, address: int, piece: BlockPiece) -> int | None:
+    """Return None unless `piece` is part of exactly one version."""
+    if len(piece.data) < MIN_IDENTIFYING_SIZE:
+        return None
+    if not any(piece.data):
+        return ZEROS
+    offset = piece.start + -piece.start % _WORD_SIZE
+    sector_start = offset - offset % SECTOR_SIZE
+    offset = max(offset, sector_start + _STAMP_OFFSET)
+    stamp = int.from_bytes(piece.data[offset - piece.start :][:_WORD_SIZE], "little")
+    if offset > sector_start + _STAMP_OFFSET:
+        header = generate_block(layout, address, 1)[sector_start:][:_STAMP_OFFSET]
+        stamp = decode_payload_stamp(header, (offset - sector_start) // _WORD_SIZE, stamp)
+    if stamp >> 63 or generate_block(layout, address, stamp)[piece.start : piece.end] != piece.data:
+        return None
+    return stamp

@@ -20,7 +20,7 @@ from stamphunt.model.stored_attributes import StoredAttributes
 from stamphunt.runtime.context import NodeContext
 from stamphunt.stamp.blocks import has_invalid_block
 from stamphunt.targets import control_protocol as protocol
-from stamphunt.targets.block_call import call_block, select_read_bytes
+from stamphunt.targets.block_call import call_block
 from stamphunt.targets.control_protocol import (
     BlockContent,
     CopyStatus,
@@ -32,6 +32,7 @@ from stamphunt.targets.control_protocol import (
     WrongRead,
     call_any,
 )
+from stamphunt.targets.draining_session import DrainingSession
 from stamphunt.targets.extents import ExtentTarget, open_copy, read_stored_attributes
 from stamphunt.targets.mounted import MountedTarget
 from stamphunt.targets.placement_cache import get_placement_cache
@@ -49,8 +50,14 @@ from stamphunt.targets.protocol import (
     allocate_buffer,
 )
 from stamphunt.targets.registry import list_store_services
+from stamphunt.targets.short_replies import BlockRead
 from stamphunt.targets.threaded import run_in_thread
-from stamphunt.targets.wrong_reads import identify_content, load_wrong_reads, save_read_if_wrong
+from stamphunt.targets.wrong_reads import (
+    identify_content,
+    identify_probe_piece,
+    load_wrong_reads,
+    save_read_if_wrong,
+)
 from stamphunt.transport.method import Method, RemoteError, Request, RpcError
 from stamphunt.transport.task_set import TaskSet
 
@@ -158,7 +165,7 @@ def serve_target_control(context: NodeContext, target: Target) -> None:
         if not (slots := free_slots[probe.client_index]):  # a hung call must not block this one
             session_id = 1 << 32 | secrets.randbits(62)
             session = await target.open_session(probe.client_index, session_id)
-            sessions.append(session)
+            sessions.append(session := DrainingSession(session))
             slots += [session] * min(session.max_outstanding_requests, _MAX_PROBES_PER_SESSION)
         session = slots.pop()
         found = await _access_block(context, session, probe, next(sequences))
@@ -250,7 +257,14 @@ async def _access_block(
     context: NodeContext, session: Session, probe: Probe, sequence: int
 ) -> BlockContent:
     layout = context.spec.layout
-    batch = await call_block(session, layout, probe.address, sequence, probe.stamp)
+    pieces: list[BlockContent] = []
+
+    async def save_piece(read: BlockRead) -> None:
+        if found := identify_probe_piece(layout, read):
+            pieces.append(found)
+            save_read_if_wrong(context, WrongRead(probe, found))
+
+    batch = await call_block(session, layout, probe.address, sequence, probe.stamp, save_piece)
     observation = batch.file_observations.get(0)
     if observation and observation.kind == FileObservationKind.WRONG_SIZE:  # others fail the call
         wrong_size = BlockContent(encode_file_size(observation.size))
@@ -258,10 +272,9 @@ async def _access_block(
     if batch.statuses[0] == BlockStatus.REFUSED:
         raise ConfigurationError("too little space: the store refused a write of one block")
     if batch.statuses[0] != BlockStatus.OK:
-        for content in batch.further_contents.get(0, {}).values():
-            save_read_if_wrong(context, WrongRead(probe, BlockContent(content)))
         return BlockContent(UNREADABLE)
-    return identify_content(layout, probe.address, select_read_bytes(layout, batch, probe.expected))
+    block = identify_content(layout, probe.address, batch.buffer.tobytes())
+    return next((item for item in (block, *pieces) if item.content not in probe.expected), block)
 
 
 def _read_replica(context: NodeContext, target: Target, probe: ReplicaProbe) -> BlockContent:

@@ -3,11 +3,11 @@
 import errno
 import mmap
 from abc import ABC, abstractmethod
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum
 from pathlib import Path
-from typing import Any, ClassVar, Protocol, runtime_checkable
+from typing import Any, ClassVar, NamedTuple, Protocol, runtime_checkable
 
 import numpy as np
 
@@ -33,6 +33,20 @@ class BlockStatus(IntEnum):
     REFUSED = 2  # a write was refused for a full disk
 
 
+class ShortReply(NamedTuple):
+    """A reply that ends before its read does, or that starts inside a block."""
+
+    request_index: int
+    address: int  # of the block in which `data` starts
+    start: int  # in bytes, from the start of that block
+    data: bytes
+    issued_at: int  # nanoseconds of CLOCK_MONOTONIC_RAW, just before the call
+    completed_at: int
+
+
+ShortReplyHandler = Callable[[ShortReply], Coroutine[None, None, None]]
+
+
 @dataclass(slots=True)
 class IoBatch:
     """Independent requests, in no order. Request `i` covers consecutive blocks of one file.
@@ -53,8 +67,8 @@ class IoBatch:
     file_observations: dict[int, FileObservation] = field(default_factory=dict)
     checks_file_sizes: bool = False  # asks the session to check the size of each file that it reads
     exemptions: list[UncheckedReason] = field(default_factory=list)  # the session may append
-    # By request index, then address: the content ID in another reply that was part of that read.
-    further_contents: dict[int, dict[int, int]] = field(default_factory=dict)
+    # A session that continues short reads awaits this before the read's next call or completion.
+    on_short_reply: ShortReplyHandler | None = None
 
 
 class TimedCompletion(ABC):
@@ -70,17 +84,6 @@ class TimedCompletion(ABC):
 
     @abstractmethod
     def __call__(self, indexes: Int64Array) -> None: ...
-
-
-class PartialReadListener(ABC):
-    """An `on_complete` callback that also takes the first blocks of a read that is outstanding."""
-
-    @abstractmethod
-    def handle_partial_read(self, request_index: int, block_indexes: list[int]) -> None:
-        """These blocks of the request have their final bytes in the buffer. Runs on the event loop.
-
-        They exclude the request's last block, and blocks with `further_contents`.
-        """
 
 
 def allocate_buffer(size: int) -> ByteArray:

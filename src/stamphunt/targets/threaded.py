@@ -4,7 +4,6 @@ All threads are daemon threads, so a call that hangs delays neither other calls 
 """
 
 import asyncio
-import contextlib
 import logging
 import threading
 import time
@@ -20,13 +19,7 @@ from stamphunt.model.file_observation import FileObservation, FileObservationKin
 from stamphunt.model.layout import Layout, split_address
 from stamphunt.runtime.call_pool import CallPool, run_in_thread
 from stamphunt.targets.file_checks import check_file_size, is_missing_file_error
-from stamphunt.targets.protocol import (
-    BlockStatus,
-    IoBatch,
-    PartialReadListener,
-    TimedCompletion,
-    allocate_buffer,
-)
+from stamphunt.targets.protocol import BlockStatus, IoBatch, ShortReply, TimedCompletion
 
 __all__ = ["BlockingClient", "ThreadedSession", "WriteRefusedError", "run_in_thread"]
 
@@ -34,7 +27,6 @@ logger = logging.getLogger(__name__)
 
 _LOG_INTERVAL_SECONDS = 1.0
 _READS_PER_SIZE_CHECK = 32
-_MAX_JOINED_BLOCK_READS = 16  # a mix that all of them repeat is what the store holds
 _MAX_SIZE_CHECK_INTERVAL_SECONDS = 1.0
 
 
@@ -165,33 +157,23 @@ class ThreadedSession:
         statuses = batch.statuses[first:end]
         transfer = self._client.write if batch.is_write[index] else self._client.read_into
         position = max_position = byte_count = 0  # bytes
-        repeated_position, reported_count = -1, 0
+        repeated_position = -1
         issued_at = completed_at = 0
-        joints: dict[int, list[int]] = {}  # by block of a read: where one call continued another
-        first_pieces: dict[int, bytes] = {}  # by block of a read: what its repetition overwrites
         try:
             while position < len(data):
                 remainder = data[position:]
-                if position >= block_size and not batch.is_write[index]:
-                    final_blocks = [
-                        block
-                        for block in range(reported_count, position // block_size)
-                        if block not in joints
-                        if data[block * block_size :][: len(first_pieces.get(block, b""))]
-                        == first_pieces.get(block, b"")
-                    ]
-                    self._report_partial_read(request, final_blocks)
-                    reported_count = position // block_size
                 # A race in the microseconds between a timestamp and the call cannot be proven.
-                issued_at = issued_at or time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+                called_at = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
                 try:
                     byte_count = transfer(path, offset + position, remainder)
                 finally:
                     completed_at = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+                    issued_at = issued_at or called_at
                 if byte_count <= 0:
                     break
-                if position % block_size and not batch.is_write[index]:
-                    joints.setdefault(position // block_size, []).append(position % block_size)
+                if byte_count < len(remainder) or position % block_size:
+                    reply = remainder[:byte_count]
+                    self._report_short_reply(request, position, reply, called_at, completed_at)
                 position += byte_count
                 max_position = max(max_position, position)
                 # Another client's write could land between two calls that share a block, and tear
@@ -199,116 +181,25 @@ class ThreadedSession:
                 block_start = position - position % block_size
                 if repeated_position < block_start < position:
                     position = repeated_position = block_start
-                    if not batch.is_write[index]:
-                        first_pieces[position // block_size] = bytes(data[position:max_position])
-                        batch.exemptions.append(UncheckedReason.INCOMPLETE_READ)
         except WriteRefusedError:
             # A partly written block stays UNKNOWN.
             statuses[-(-max_position // block_size) :] = BlockStatus.REFUSED
             return None
         finally:
             statuses[: position // block_size] = BlockStatus.OK
-            for block in sorted(item for item in joints if item < position // block_size):
-                block_data = data[block * block_size : (block + 1) * block_size]
-                if self._resolve_joined_block(request, path, block, block_data, joints[block]):
-                    completed_at = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
-            for block, piece in first_pieces.items():
-                block_data = data[block * block_size : (block + 1) * block_size]
-                if block < position // block_size:
-                    self._restore_first_piece(request, block, block_data, piece)
-                # A later call has failed, unless the end of the file is reported below.
-                elif byte_count and not self._add_piece_version(request, block, piece):
-                    self._restore_invalid_piece(request, block, block_data, piece)
             if isinstance(times := request.on_complete, TimedCompletion):
                 times.issued_at[index], times.completed_at[index] = issued_at, completed_at
         if byte_count == 0 and not batch.is_write[index]:
             return FileObservation(FileObservationKind.END_OF_FILE, offset + position)
         return None
 
-    def _report_partial_read(self, request: _QueuedCall, block_indexes: list[int]) -> None:
-        if block_indexes and isinstance(listener := request.on_complete, PartialReadListener):
-            with contextlib.suppress(RuntimeError):  # the event loop is closed
-                self._loop.call_soon_threadsafe(
-                    listener.handle_partial_read, request.request_index, block_indexes
-                )
-
-    def _restore_first_piece(
-        self, request: _QueuedCall, block_index: int, data: memoryview, piece: bytes
+    def _report_short_reply(
+        self, request: _QueuedCall, position: int, data: memoryview, *times: int
     ) -> None:
-        """Have `piece`, a short reply, judged too if the repeated read in `data` differs."""
-        if data[: len(piece)] != piece and not self._add_piece_version(request, block_index, piece):
-            data[: len(piece)] = piece
-
-    def _add_piece_version(self, request: _QueuedCall, block_index: int, piece: bytes) -> bool:
-        """Have the version of `piece` judged as a further read. Return False if it is corrupt."""
-        from stamphunt.stamp.pieces import CorruptPieceError, identify_piece
-
+        """Block until the batch's handler has recorded `data`, from byte `position` of a read."""
         batch, index = request.batch, request.request_index
-        address = batch.addresses.item(index) + block_index
-        try:
-            if (content := identify_piece(self._layout, address, 0, piece)) is not None:
-                batch.further_contents.setdefault(index, {}).setdefault(address, content)
-        except CorruptPieceError:
-            return False
-        return True
-
-    def _restore_invalid_piece(
-        self, request: _QueuedCall, block_index: int, data: memoryview, piece: bytes
-    ) -> None:
-        """Have the invalid bytes of `piece` judged although no call has completed its block."""
-        from stamphunt.stamp.pieces import pad_invalid_piece
-
-        batch, index = request.batch, request.request_index
-        address = batch.addresses.item(index) + block_index
-        if padded := pad_invalid_piece(self._layout, address, piece):
-            data[:] = padded
-            batch.statuses[batch.offsets.item(index) + block_index] = BlockStatus.OK
-
-    def _resolve_joined_block(
-        self, request: _QueuedCall, path: str, block_index: int, data: memoryview, joints: list[int]
-    ) -> bool:
-        """If the separate calls made a mix in `data`, replace it with the version of one piece.
-
-        Each piece is a reply of its own, so a correct store gives a legal version in each. `data`
-        gets one that the next read does not confirm, and `batch.further_contents` another one.
-        Return True if it gets the corrupt reply to a repeated read instead.
-        """
-        # Planning a run must not import Numba.
-        from stamphunt.stamp.blocks import generate_block, identify_bytes
-        from stamphunt.stamp.pieces import CorruptPieceError, identify_pieces
-
-        layout, batch, block = self._layout, request.batch, bytes(data)
-        address = batch.addresses.item(request.request_index) + block_index
-        if identify_bytes(layout, address, block) >= 0:
-            return False
-        try:
-            pieces = identify_pieces(layout, address, block, [*joints, len(block)])
-        except CorruptPieceError:
-            return False
-        for _ in range(_MAX_JOINED_BLOCK_READS if pieces else 0):
-            repeated, ends = self._read_whole_block(path, split_address(address)[1] * len(block))
-            if repeated == block:
-                continue
-            ranked = sorted((repeated[span] == block[span], item) for span, item in pieces)
-            contents = list(dict.fromkeys(item for _, item in ranked))
-            try:
-                identify_pieces(layout, address, repeated, ends)
-                data[:], is_corrupt = generate_block(layout, address, contents.pop(0)), False
-            except CorruptPieceError:
-                data[: len(repeated)], is_corrupt = repeated, True
-            if contents:
-                batch.further_contents.setdefault(request.request_index, {})[address] = contents[0]
-            batch.exemptions.append(UncheckedReason.INCOMPLETE_READ)
-            return is_corrupt
-        return False
-
-    def _read_whole_block(self, path: str, offset: int) -> tuple[bytes, list[int]]:
-        """Return the bytes before an error or the end of the file, and where each reply ended."""
-        ends = []
-        buffer, position = allocate_buffer(self._layout.block_size).data, 0
-        with contextlib.suppress(Exception):
-            while (count := self._client.read_into(path, offset + position, buffer[position:])) > 0:
-                ends.append(position := position + count)
-                if position == len(buffer):
-                    break
-        return bytes(buffer[:position]), ends
+        if batch.on_short_reply and not batch.is_write[index]:
+            block, start = divmod(position, self._layout.block_size)
+            address = batch.addresses.item(index) + block
+            reply = ShortReply(index, address, start, bytes(data), *times)
+            asyncio.run_coroutine_threadsafe(batch.on_short_reply(reply), self._loop).result()

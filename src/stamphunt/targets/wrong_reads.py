@@ -9,12 +9,19 @@ from stamphunt.model.layout import Layout
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import replace_file
 from stamphunt.stamp.blocks import identify_bytes
+from stamphunt.stamp.pieces import (
+    MIN_IDENTIFYING_SIZE,
+    BlockPiece,
+    complete_piece,
+    list_edge_stamps,
+)
 from stamphunt.targets.control_protocol import (
     PROBE_WRITER,
     BlockContent,
     WrongRead,
     is_legal_content,
 )
+from stamphunt.targets.short_replies import BlockRead
 
 
 def _get_suffix(context: NodeContext) -> str:
@@ -25,6 +32,18 @@ def _get_suffix(context: NodeContext) -> str:
 def identify_content(layout: Layout, address: int, data: bytes) -> BlockContent:
     content = identify_bytes(layout, address, data)
     return BlockContent(content, data if content < 0 else b"")
+
+
+def identify_probe_piece(layout: Layout, read: BlockRead) -> BlockContent | None:
+    """Return the block of which `read` is a part, or None if `read` is too short to tell."""
+    if read.content >= 0:
+        return BlockContent(read.content)
+    piece = BlockPiece.decode_payload(read.payload)
+    if len(piece.data) < MIN_IDENTIFYING_SIZE:
+        return None
+    stamps = list_edge_stamps(layout, read.address, piece)
+    block = complete_piece(layout, read.address, piece, stamps)
+    return identify_content(layout, read.address, block)
 
 
 def is_wrong_at_any_time(content: int, expected: list[int]) -> bool:

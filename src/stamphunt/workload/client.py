@@ -21,7 +21,7 @@ from stamphunt.workload.messages import (
     WAKE,
     UnfencedWrite,
 )
-from stamphunt.workload.operations import OperationTracker
+from stamphunt.workload.operations import FULL_SPOOL_RETRY, OperationTracker
 from stamphunt.workload.pacing import ConcurrencyWindow
 from stamphunt.workload.requests import NEVER, SECOND
 from stamphunt.workload.spool.file import DamagedSpoolError
@@ -31,7 +31,6 @@ _TOTAL_WINDOW_CALLS = 32_768  # of all unthrottled clients together
 _BEHIND_SCHEDULE = SECOND // 10
 _TIMER_RESOLUTION = SECOND // 1000
 _MAX_BATCHES_PER_STEP = 8
-_FULL_SPOOL_RETRY = SECOND // 100
 _FENCE_QUERY_TIMEOUT_SECONDS = 15.0
 
 
@@ -158,7 +157,7 @@ class _Client:
         self._is_step_pending = False
         if next_due_at <= now + 3 * _TIMER_RESOLUTION:
             # A due call waits for a reply, which causes a step, or for space in the spool.
-            next_due_at = now + _FULL_SPOOL_RETRY if operations.is_spool_full else NEVER
+            next_due_at = now + FULL_SPOOL_RETRY if operations.is_spool_full else NEVER
         if next_due_at < self._timer_due_at:
             if self._timer:
                 self._timer.cancel()

@@ -35,8 +35,9 @@ from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import replace_file
 from stamphunt.runtime.writer_ids import reserve_incarnations
 from stamphunt.stamp.blocks import identify_bytes
-from stamphunt.targets.block_call import call_block, select_read_bytes
+from stamphunt.targets.block_call import call_block
 from stamphunt.targets.protocol import BlockStatus, Session, Target
+from stamphunt.targets.short_replies import BlockRead
 from stamphunt.transport.method import Method
 from stamphunt.transport.task_set import TaskSet
 
@@ -95,7 +96,6 @@ class ClosingCallService:
         self._writers: dict[tuple[int, bool], _Writer] = {}
         self._readers: list[_Writer] = []  # also the stopped ones
         self._writer_locks: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._written_stamps: dict[int, list[int]] = {}  # by address: this process's last write
         self._order_lock = asyncio.Lock()
         prefix = secrets.token_hex(8)
         self._file_names = (f"{prefix}-{index:012}{_RECORD_SUFFIX}" for index in itertools.count())
@@ -193,25 +193,42 @@ class ClosingCallService:
     async def _record_call(self, writer: _Writer, call: ClosingCall) -> bool:
         address, sequence = call.address, next(writer.sequences)
         operation = make_stamp(writer.id, sequence)
-        append_record = partial(self._append_event, writer.record_counts, operation, address)
         failure = (
             (RecordKind.WRITE_UNKNOWN, FLAG_CALL_RETURNED)
             if call.is_write
             else (RecordKind.READ_FAILED, 0)
         )
+        has_result = False
+
+        async def append_record(
+            kind: RecordKind, flags: int = 0, content: int = 0, payload: bytes = b""
+        ) -> None:
+            counts = writer.record_counts
+            await self._append_event(counts, operation, address, kind, flags, content, payload)
+
+        async def record_piece(read: BlockRead) -> None:
+            """End the open read with `read`, and begin another one if a call will follow."""
+            nonlocal operation, has_result
+            await append_record(RecordKind.READ_RESULT, 0, read.content, read.payload)
+            if not (has_result := read.end == self._layout.block_size):
+                operation = make_stamp(writer.id, next(writer.sequences))
+                await append_record(RecordKind.READ_BEGIN)
+
         await append_record(RecordKind.WRITE_INTENT if call.is_write else RecordKind.READ_BEGIN)
         if writer.is_stopped:
             await append_record(*failure)
             return False
         stamp = operation if call.is_write else None
-        batch = await call_block(writer.session, self._layout, address, sequence, stamp)
+        session = writer.session
+        batch = await call_block(session, self._layout, address, sequence, stamp, record_piece)
         status, server_flags = batch.statuses.item(0), encode_server(batch.served_by.item(0))
         observation = batch.file_observations.get(0)
         if call.is_write:
-            self._written_stamps[address] = [operation]
             await append_record(*_WRITE_OUTCOMES.get(status, failure))
-        elif status == BlockStatus.OK or (batch.further_contents and not observation):
-            data = select_read_bytes(self._layout, batch, self._written_stamps.get(address, []))
+        elif has_result:
+            status = BlockStatus.OK
+        elif status == BlockStatus.OK:
+            data = batch.buffer.tobytes()
             content = identify_bytes(self._layout, address, data)
             payload = data if content < 0 else b""
             await append_record(RecordKind.READ_RESULT, server_flags, content, payload)

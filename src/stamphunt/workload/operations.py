@@ -2,7 +2,7 @@
 
 import asyncio
 import select
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from typing import Protocol
 
 import numpy as np
@@ -10,21 +10,15 @@ import numpy as np
 from stamphunt.clock.machine import read_raw_time
 from stamphunt.model.accounting import UncheckedReason
 from stamphunt.model.arrays import ByteArray, Int64Array
-from stamphunt.model.content import encode_file_observation
+from stamphunt.model.content import encode_file_observation, is_piece
 from stamphunt.model.records import RecordKind
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import MIB
-from stamphunt.stamp.blocks import identify_bytes
-from stamphunt.targets.protocol import (
-    BlockStatus,
-    IoBatch,
-    PartialReadListener,
-    Session,
-    TimedCompletion,
-)
+from stamphunt.targets.protocol import BlockStatus, IoBatch, Session, ShortReply, TimedCompletion
+from stamphunt.targets.short_replies import BlockRead, identify_reply, resolve_joined_blocks
 from stamphunt.workload.buffers import BufferPool
 from stamphunt.workload.fences import WriteFencer
-from stamphunt.workload.requests import OBSERVATION_OFFSET, SECOND
+from stamphunt.workload.requests import SECOND
 from stamphunt.workload.spool.client_kernels import (
     ADDRESS,
     COMPLETED_AT,
@@ -41,13 +35,12 @@ from stamphunt.workload.spool.writer import InvalidBlock, SpoolWriter
 
 _BATCH_BYTES = MIB
 _TOTAL_BUFFER_BYTES = 1024 * MIB  # of all clients together
-_EVENTS_PER_BLOCK = 3  # at most: a timeout, a late reply and a file observation or second read
+_EVENTS_PER_BLOCK = 3  # at most: a timeout, a late reply and a file observation
 _MAX_REMEMBERED_PAYLOADS = 4096
 # Under `regular`, the first reads of some bytes may be excused by a running write. The judge needs
 # the bytes again for the read that has no excuse.
 _REGULAR_PAYLOAD_REPEATS = 4
-# The first blocks of a read are recorded on their own if its remainder takes longer than this.
-_PARTIAL_READ_DELAY_SECONDS = 0.05
+FULL_SPOOL_RETRY = SECOND // 100
 
 
 class CallListener(Protocol):
@@ -61,7 +54,7 @@ class CallListener(Protocol):
     def handle_error(self, error: Exception) -> None: ...
 
 
-class _Batch(TimedCompletion, PartialReadListener):
+class _Batch(TimedCompletion):
     """Calls that are submitted together."""
 
     def __init__(
@@ -70,12 +63,12 @@ class _Batch(TimedCompletion, PartialReadListener):
         buffer: ByteArray,
         block_size: int,
         on_complete: Callable[["_Batch", Int64Array, int], None],
-        on_partial_read: Callable[["_Batch", int, list[int]], None],
+        on_short_reply: Callable[["_Batch", ShortReply], Awaitable[None]],
     ) -> None:
         block_count = table.item(OFFSET, -1)
         self._on_complete = on_complete
-        self._on_partial_read = on_partial_read
-        self.partly_recorded_columns: set[int] = set()
+        self._on_short_reply = on_short_reply
+        self.short_reads: dict[int, list[BlockRead]] = {}  # by column
         self.table = table
         self.buffer = buffer
         self.words = buffer.view(np.uint64)
@@ -88,6 +81,7 @@ class _Batch(TimedCompletion, PartialReadListener):
             buffer=buffer[: block_count * block_size],
             statuses=np.zeros(block_count, np.uint8),
             served_by=table[SERVED_BY, :-1],
+            on_short_reply=self.handle_short_reply,
         )
         self.issued_at = table[ISSUED_AT, :-1]
         self.completed_at = table[COMPLETED_AT, :-1]
@@ -98,10 +92,8 @@ class _Batch(TimedCompletion, PartialReadListener):
     def __call__(self, indexes: Int64Array) -> None:
         self._on_complete(self, indexes, read_raw_time())
 
-    def handle_partial_read(self, request_index: int, block_indexes: list[int]) -> None:
-        asyncio.get_running_loop().call_later(
-            _PARTIAL_READ_DELAY_SECONDS, self._on_partial_read, self, request_index, block_indexes
-        )
+    async def handle_short_reply(self, reply: ShortReply) -> None:
+        await self._on_short_reply(self, reply)
 
 
 class OperationTracker:
@@ -145,7 +137,7 @@ class OperationTracker:
         """Submit one batch of the calls that are due. Return their count, and the next due time."""
         spool = self._spool
         spool.set_overdue_calls(self._overdue_count, self._is_blocked())
-        spool_blocks = spool.count_free_events() // _EVENTS_PER_BLOCK - self._longest_request
+        spool_blocks = self._count_spool_blocks(spool.count_free_events())
         self.is_spool_full = spool_blocks <= 0
         table, peer_due_at, next_due_at = spool.start_calls(
             now,
@@ -158,7 +150,7 @@ class OperationTracker:
         block_count = table.item(OFFSET, -1)
         buffer = self._pool.acquire(block_count * self._block_size)
         batch = _Batch(
-            table, buffer, self._block_size, self._handle_completion, self._handle_partial_read
+            table, buffer, self._block_size, self._handle_completion, self._handle_short_reply
         )
         fill_writes(spool.header, table, batch.words)
         # The event loop's timers are too coarse for a race with a peer. Sleeping would delay the
@@ -180,11 +172,19 @@ class OperationTracker:
         """Record nothing more."""
         self._is_closed = True
 
+    def _count_spool_blocks(self, free_event_count: int) -> int:
+        """Return the limit of a batch, which its last call may exceed.
+
+        The events of one short reply stay unreserved, so a reply waits only for the relay.
+        """
+        longest = self._longest_request
+        return (free_event_count - longest) // _EVENTS_PER_BLOCK - longest
+
     def _is_blocked(self) -> bool:
         """Return whether overdue calls hold the capacity that the next call needs."""
         if self.running_count or not self._overdue_count:
             return False
-        spool_blocks = self._spool.unreserved_count // _EVENTS_PER_BLOCK - self._longest_request
+        spool_blocks = self._count_spool_blocks(self._spool.unreserved_count)
         return not self._free_calls or min(self._free_blocks, spool_blocks) < self._longest_request
 
     def _handle_completion(self, batch: _Batch, indexes: Int64Array, now: int) -> None:
@@ -194,47 +194,55 @@ class OperationTracker:
         except Exception as error:  # the session must not swallow it: events may be missing
             self._listener.handle_error(error)
 
-    def _handle_partial_read(self, batch: _Batch, column: int, block_indexes: list[int]) -> None:
+    async def _handle_short_reply(self, batch: _Batch, reply: ShortReply) -> None:
         try:
-            if not (self._is_closed or batch.table[IS_COMPLETE, column]):
-                self._record_partial_read(batch, column, block_indexes)
+            reads = identify_reply(self._layout, reply)
+            # The relay signals its confirmations only through the spool.
+            while not self._is_closed and self._spool.count_free_events() < len(reads):
+                await asyncio.sleep(FULL_SPOOL_RETRY / SECOND)
+            if not self._is_closed:
+                self._record_short_reply(batch, reply, reads)
         except Exception as error:
             self._listener.handle_error(error)
 
-    def _record_partial_read(self, batch: _Batch, column: int, block_indexes: list[int]) -> None:
-        """Record the blocks as a second read during the call, which may never complete."""
-        io, size, spool = batch.io, self._block_size, self._spool
-        sequence = io.sequences.item(column) + OBSERVATION_OFFSET
-        issued_at = batch.issued_at.item(column)
-        contents, invalid_blocks = {}, []
-        for index in block_indexes:
-            address = io.addresses.item(column) + index
-            data = io.buffer[(io.offsets.item(column) + index) * size :][:size]
-            contents[address] = identify_bytes(self._layout, address, data.tobytes())
-            if contents[address] < 0:
-                invalid_blocks.append(InvalidBlock(sequence, address, data))
-        batch.partly_recorded_columns.add(column)
-        if invalid_blocks:
-            spool.copy_payloads(invalid_blocks)
+    def _record_short_reply(self, batch: _Batch, reply: ShortReply, reads: list[BlockRead]) -> None:
+        """Record `reply` as a read of its own, because its call may never complete."""
+        spool, column = self._spool, reply.request_index
+        sequence = spool.allocate_odd_sequence(batch.io.sequences.item(column))
+        batch.short_reads.setdefault(column, []).extend(reads)
+        invalid_reads = [read for read in reads if read.content < 0]
+        spool.copy_payloads(
+            [
+                InvalidBlock(sequence, read.address, np.frombuffer(read.payload, np.uint8))
+                for read in invalid_reads
+                if not is_piece(read.content)
+            ]
+        )
         with spool.hold_events():
-            for address, content in contents.items():
-                blocks = range(address, address + 1)
-                spool.record_event(RecordKind.READ_RESULT, sequence, issued_at, blocks, content)
-            for block in invalid_blocks:
-                spool.save_payload(sequence, block.address, block.data.tobytes())
-        if invalid_blocks:
+            for read in reads:
+                spool.record_event(
+                    RecordKind.READ_RESULT,
+                    sequence,
+                    reply.issued_at,
+                    range(read.address, read.address + 1),
+                    read.content,
+                    reply.completed_at,
+                )
+            for read in invalid_reads:
+                spool.save_payload(sequence, read.address, read.payload)
+        if invalid_reads:
             self._listener.handle_invalid_content()
 
     def _complete_calls(self, batch: _Batch, columns: Int64Array, now: int) -> None:
         spool, table, statuses = self._spool, batch.table, batch.io.statuses
+        for column in columns.tolist() if batch.short_reads else ():
+            resolve_joined_blocks(self._layout, batch.io, column, batch.short_reads.pop(column, ()))
         invalid_count = verify_reads(
             spool.header, table, columns, batch.words, statuses, batch.contents
         )
         invalid_columns = _select_invalid_reads(batch, columns) if invalid_count else None
         if batch.io.file_observations:
             invalid_count += self._record_file_observations(batch, columns)
-        if batch.io.further_contents:
-            self._record_further_contents(batch, columns)
         if not self._is_refusal_atomic and (statuses == BlockStatus.REFUSED).any():
             _mark_partial_refusals(batch.io, columns)
         outcomes = statuses, batch.contents, batch.is_late, now
@@ -265,6 +273,7 @@ class OperationTracker:
             if batch.is_late:
                 del self._timeout_times[batch]
                 self._publish_oldest_timeout()
+            batch.io.on_short_reply = None  # a reference cycle would keep the batch alive
             self._pool.release(batch.buffer)
             self._free_blocks += len(statuses)
             spool.reserve_events(-len(statuses) * _EVENTS_PER_BLOCK)
@@ -298,30 +307,15 @@ class OperationTracker:
         observed = [column for column in columns.tolist() if column in io.file_observations]
         for column in observed:
             statuses = io.statuses[io.offsets[column] : io.offsets[column + 1]]
-            is_available = statuses != BlockStatus.OK
-            # Earlier blocks may already have a result with this sequence.
-            is_available[-1] |= column in batch.partly_recorded_columns
-            address = io.addresses.item(column) + int(np.argmax(is_available))
+            address = io.addresses.item(column) + int(np.argmax(statuses != BlockStatus.OK))
             self._spool.record_event(
                 RecordKind.READ_RESULT,
-                io.sequences.item(column) + OBSERVATION_OFFSET,
+                self._spool.allocate_odd_sequence(io.sequences.item(column)),
                 read_raw_time(),
                 range(address, address + 1),
                 encode_file_observation(io.file_observations[column]),
             )
         return len(observed)
-
-    def _record_further_contents(self, batch: _Batch, columns: Int64Array) -> None:
-        """Record them as a second read during the call, unless an observation has that sequence."""
-        io = batch.io
-        for column in columns.tolist():
-            contents = {} if column in io.file_observations else io.further_contents.get(column, {})
-            sequence = io.sequences.item(column) + OBSERVATION_OFFSET
-            for address, content in contents.items():
-                issued_at, blocks = batch.issued_at.item(column), range(address, address + 1)
-                self._spool.record_event(
-                    RecordKind.READ_RESULT, sequence, issued_at, blocks, content
-                )
 
     def _track_unknown_writes(self, batch: _Batch, columns: Int64Array, now: int | None) -> None:
         """`now` is None at a timeout, when the session still owns the statuses."""

@@ -33,12 +33,11 @@ _WRITE_MASKS = np.array([sum((c == "w") << i for i, c in enumerate(calls)) for c
 
 # Sequences grow roughly in the order of issue, because a write fence voids all lower ones. So each
 # scheduled call reserves a block of sequences for what is inserted later. Its replacements take
-# the next even offsets, an inserted call the last even one, and a file observation the odd offset
-# after its call.
+# the next even offsets, and an inserted call the last even one. The odd sequences identify the
+# reads that are parts of calls: short replies and file observations.
 SEQUENCE_STRIDE = 16
 REPLACEMENT_OFFSET = 2
 INSERTED_OFFSET = SEQUENCE_STRIDE - 2
-OBSERVATION_OFFSET = 1
 
 REQUEST_DTYPE = np.dtype(
     [

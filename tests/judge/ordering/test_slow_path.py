@@ -9,6 +9,7 @@ from stamphunt.judge.results import UNFENCED_UNKNOWN, WRITE_OPEN
 from stamphunt.model.findings import FindingKind
 from stamphunt.model.records import RecordKind
 from stamphunt.stamp.blocks import generate_block, identify_bytes
+from stamphunt.stamp.pieces import BlockPiece
 from tests.judge.ordering.test_ordered_judge import add_other_load, judge_log, list_violations
 from tests.support.ordering_logs import LAYOUT, LogJudge, ScriptedLog
 
@@ -146,6 +147,21 @@ async def test_abandoned_reads_leave_the_stage_and_are_still_judged(tmp_path):
     judge = await judge_log(log, 3702, tmp_path / "late")
     assert len(hash_table.get_rows(judge.ordered.stage._arrays.operations)) == 0
     assert list_violations(judge) == [(FindingKind.LOST_WRITE, 0, 0)]
+
+
+@pytest.mark.parametrize("consistency", ["regular", "linearizable"])
+@pytest.mark.parametrize(("read_begin", "is_stale"), [(0.06, False), (0.3, True)])
+async def test_late_piece_that_names_no_write_is_judged(
+    tmp_path, consistency, read_begin, is_stale
+):
+    log, [old_stamp] = create_log_with_old_writes([0])
+    dropped, other = log.hosts
+    piece = BlockPiece(1016, generate_block(LAYOUT, 0, old_stamp)[1016:])
+    dropped.add_read(0, 0, read_begin, read_begin + 0.01, data=piece)
+    other.add_write(0, 0.1, 0.11)
+    drop_first_host(log)
+    judge = await judge_log(log, 12, tmp_path, consistency)
+    assert [item.kind for item in judge.violations] == [FindingKind.CORRUPT_BLOCK] * is_stale
 
 
 @pytest.mark.parametrize(("has_bytes", "expected_count"), [(True, 0), (False, 3)])

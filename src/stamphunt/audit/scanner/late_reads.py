@@ -24,13 +24,13 @@ _MAX_READS_PER_REPLY = 256
 
 
 class LateRead(Struct, array_like=True):
-    """The reply to one request."""
+    """The reply to one request, or a short reply."""
 
     client_index: int
     start_position: int  # a reference time before the request
     addresses: Int64Array
     contents: Int64Array
-    invalid_bytes: dict[int, bytes]  # by address
+    invalid_bytes: dict[int, bytes]  # by address: a block, or the payload of a piece
     file_defects: dict[int, int]  # content IDs, by address
 
 

@@ -20,7 +20,16 @@ from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.exemptions import count_exemption
 from stamphunt.runtime.tasks import gather_results
 from stamphunt.stamp.kernels import identify_range
-from stamphunt.targets.protocol import BlockStatus, IoBatch, Session, Target, allocate_buffer
+from stamphunt.targets.draining_session import DrainingSession
+from stamphunt.targets.protocol import (
+    BlockStatus,
+    IoBatch,
+    Session,
+    ShortReply,
+    Target,
+    allocate_buffer,
+)
+from stamphunt.targets.short_replies import identify_reply
 
 _BUFFER_SIZE = 2 << 20
 _REQUEST_SIZE = 256 << 10
@@ -42,11 +51,8 @@ def serve_readback(context: NodeContext, target: Target) -> None:
 
         # A session per scan, so that hung requests never hold up a later one.
         session_id = _FIRST_SESSION_ID + secrets.randbits(48)
-        session = await target.open_session(scan.request.source_index, session_id)
+        session = DrainingSession(await target.open_session(scan.request.source_index, session_id))
         try:
-            count = outstanding_counts[scan.request.source_index]
-            if count > _MAX_HUNG_SESSIONS * session.max_outstanding_requests:
-                raise TimeoutError("too many of its earlier reads have not returned")
             timeout = get_read_timeout(context.spec)
             await _ClientScan(
                 context, scan, session, timeout, outstanding_counts, late_reads, position
@@ -80,6 +86,7 @@ class _ClientScan:
         self._read_timeout = read_timeout
         self._sequences = itertools.count(1)
         self._failing_seconds = 0.0
+        self._has_submitted = False
         self._free_invalid_count = _MAX_SPOOLED_INVALID_BYTES // scan.layout.block_size
 
     async def run(self) -> None:
@@ -131,6 +138,14 @@ class _ClientScan:
         is_complete, has_returned = np.zeros((2, len(batch.addresses)), np.bool_)
         completions: asyncio.Queue[Int64Array] = asyncio.Queue()
         client_index, is_waiting = self._scan.request.source_index, True
+        short_replies: dict[int, list[ShortReply]] = {}  # by request, until the result covers them
+
+        async def record_short_reply(reply: ShortReply) -> None:
+            if is_waiting:
+                short_replies.setdefault(reply.request_index, []).append(reply)
+            self._spool_short_reply(
+                self._attempt_id if is_waiting else self._late_attempt_id, reply
+            )
 
         def record_completions(indexes: Int64Array) -> None:
             self._outstanding_counts[client_index] -= len(indexes)
@@ -140,16 +155,20 @@ class _ClientScan:
                 read = self._identify_reply(batch, index, found if is_waiting else found.copy())
                 attempt_id = self._attempt_id if is_waiting else self._late_attempt_id
                 self._spool.add_read(attempt_id, read)
-                if further := batch.further_contents.get(index):
-                    addresses, stamps = np.array(sorted(further.items()), np.int64).T.copy()
-                    pieces = LateRead(client_index, self._start_position, addresses, stamps, {}, {})
-                    self._spool.add_read(self._late_attempt_id, pieces)
+                for reply in short_replies.pop(index, ()):
+                    if not self._is_in_result(batch, reply):
+                        self._spool_short_reply(self._late_attempt_id, reply)
                 if is_waiting:
                     self._scan.file_defects |= read.file_defects
             while batch.exemptions:
                 count_exemption(self._context, batch.exemptions.pop())
             completions.put_nowait(indexes.copy())
 
+        # No await separates this check from the submission, so concurrent scans count each other.
+        limit = _MAX_HUNG_SESSIONS * self._session.max_outstanding_requests
+        if not self._has_submitted and self._outstanding_counts[client_index] > limit:
+            raise TimeoutError("too many of its earlier reads have not returned")
+        self._has_submitted, batch.on_short_reply = True, record_short_reply
         self._session.submit(batch, record_completions)
         self._outstanding_counts[client_index] += len(batch.addresses)
         loop = asyncio.get_running_loop()
@@ -165,8 +184,32 @@ class _ClientScan:
             self._scan.request_early_end()  # the session still owns a part of the buffer
         finally:
             is_waiting = False
+            while short_replies:
+                for reply in short_replies.popitem()[1]:
+                    self._spool_short_reply(self._late_attempt_id, reply)
             if not has_returned.all():
                 self._spool.expect_replies(has_returned, get_final_timeout(self._context.spec))
+
+    def _is_in_result(self, batch: IoBatch, reply: ShortReply) -> bool:
+        """A joined block is judged as it is: only an open or unknown write excuses a mix."""
+        size, index = self._scan.layout.block_size, reply.request_index
+        first = batch.offsets.item(index) + reply.address - batch.addresses.item(index)
+        start = first * size + reply.start
+        end = start + len(reply.data)
+        is_returned = batch.statuses[(end - 1) // size] == BlockStatus.OK
+        return bool(is_returned) and batch.buffer[start:end].tobytes() == reply.data
+
+    def _spool_short_reply(self, attempt_id: str, reply: ShortReply) -> None:
+        reads = identify_reply(self._scan.layout, reply)
+        late_read = LateRead(
+            self._scan.request.source_index,
+            self._start_position,
+            np.array([read.address for read in reads], np.int64),
+            np.array([read.content for read in reads], np.int64),
+            {read.address: read.payload for read in reads if read.payload},
+            {},
+        )
+        self._spool.add_read(attempt_id, late_read)
 
     def _identify_reply(self, batch: IoBatch, index: int, contents: Int64Array) -> LateRead:
         """Set `contents` to the content IDs of request `index`."""

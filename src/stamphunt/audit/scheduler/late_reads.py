@@ -17,10 +17,15 @@ from stamphunt.audit.worker.observation import (
     count_excused_replies,
     select_wrong_replies,
 )
+from stamphunt.judge.results import BlockStates
 from stamphunt.model.accounting import UncheckedReason
+from stamphunt.model.content import is_piece
+from stamphunt.model.layout import Layout
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.runtime.exemptions import count_exemption
 from stamphunt.runtime.tasks import gather_results
+from stamphunt.stamp.blocks import identify_bytes
+from stamphunt.stamp.pieces import BlockPiece, complete_piece
 from stamphunt.transport.method import RpcError
 
 _CALL_TIMEOUT_SECONDS = 3.0
@@ -36,6 +41,7 @@ async def judge_late_reads(environment: AuditEnvironment, deadline: ProgressDead
             return
         judges, start_positions = environment.judges, [read.start_position] * len(end_positions)
         history = await judges.get_history(read.addresses, start_positions, end_positions)
+        _complete_pieces(context.spec.layout, read, history.states)
         found = Observation([read.contents], [read.invalid_bytes], history, end_positions, True)
         if (is_wrong := select_wrong_replies(context.spec.layout, found)).any():
             wrong = found.select_blocks(is_wrong)
@@ -70,6 +76,18 @@ async def judge_late_reads(environment: AuditEnvironment, deadline: ProgressDead
     abandoned_hosts = list_abandoned_hosts(environment.faults)
     count_exemption(context, UncheckedReason.CLIENT_HOST_LOST, len(abandoned_hosts))
     await gather_results(map(judge_host, hosts - abandoned_hosts))
+
+
+def _complete_pieces(layout: Layout, read: LateRead, states: BlockStates) -> None:
+    """Replace each piece in `read` with a block that is legal if and only if the piece is."""
+    read.contents = read.contents.copy()
+    for index in np.flatnonzero(read.contents < 0).tolist():
+        if is_piece(read.contents.item(index)):
+            address = read.addresses.item(index)
+            piece = BlockPiece.decode_payload(read.invalid_bytes[address])
+            block = complete_piece(layout, address, piece, states.get_stamps(index))
+            read.contents[index] = identify_bytes(layout, address, block)
+            read.invalid_bytes[address] = block
 
 
 def merge_reads(reads: list[LateRead]) -> Iterator[LateRead]:

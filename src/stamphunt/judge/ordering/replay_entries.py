@@ -15,15 +15,17 @@ from stamphunt.judge.operation_index.keys import PAGE_RECORDS
 from stamphunt.judge.operation_index.log_reader import LogReader, expand_blocks, select_covering
 from stamphunt.judge.ordering.rows import concatenate_rows, select_rows
 from stamphunt.model.arrays import BoolArray, Int64Array, RecordArray
-from stamphunt.model.content import PREFILL_STAMP, SECTOR_SIZE, ZEROS
+from stamphunt.model.content import PREFILL_STAMP, SECTOR_SIZE, ZEROS, is_piece
 from stamphunt.model.layout import Layout
 from stamphunt.model.records import FLAG_HAS_PAYLOAD, RecordKind, decode_payload
 from stamphunt.stamp.blocks import is_mix_of
+from stamphunt.stamp.pieces import BlockPiece, complete_piece, list_edge_stamps
 
 RESULT_KINDS = RecordKind.READ_RESULT, RecordKind.READ_LATE
 _PAGES_BEFORE_WINDOW = 16
 _MAX_WINDOW_PAGES = 2048  # a host stops its load within seconds, so its late calls are among them
 _BLOCK_PAGES_BEFORE_WINDOW = 4
+_PIECE_PAGES_BEFORE_WINDOW = 64  # a piece may not name the write that it returned
 _WRITES_AFTER_LATE_CALLS = 2  # per block; they overwrite every version that was in doubt
 _STAMP_WORD = 3  # of a sector
 
@@ -148,9 +150,13 @@ async def collect_entries(
     reads = concatenate_rows([window.unjudged_reads, window.dependent_reads])
     blocks = np.unique(reads["address"])
     older_pages: set[int] = set()
+    piece_blocks = {block for block, item in _get_contents(reads).get_tuples() if is_piece(item)}
     for address in blocks.tolist() if first_page else ():
+        count = (
+            _PIECE_PAGES_BEFORE_WINDOW if address in piece_blocks else _BLOCK_PAGES_BEFORE_WINDOW
+        )
         block_pages, _ = await reader.find_block_pages(
-            address, first_page * PAGE_RECORDS - 1, _BLOCK_PAGES_BEFORE_WINDOW, 0
+            address, first_page * PAGE_RECORDS - 1, count, 0
         )
         older_pages.update(block_pages)
     older = await reader.read_entries(older_pages, partial(_select_blocks, blocks))
@@ -160,7 +166,7 @@ async def collect_entries(
             _select_results(older)["content"],
             select_writes(older)["operation"],
             legal.values[np.isin(legal.addresses, blocks)],
-            *[_get_sector_stamps(data) async for _, _, data in _read_payloads(reader, reads)],
+            *[_list_stamps(layout, *item) async for item in _read_payloads(reader, reads)],
         ]
     )
     stamp_pages = await reader.find_stamp_pages(set(stamps[stamps > PREFILL_STAMP].tolist()))
@@ -187,6 +193,8 @@ async def _select_explained_reads(
     mixes = []
     async for address, content, data in _read_payloads(reader, reads):
         stamps = {ZEROS, PREFILL_STAMP, *writes.values[writes.addresses == address].tolist()}
+        if is_piece(content):
+            data = complete_piece(layout, address, BlockPiece.decode_payload(data), sorted(stamps))
         if len(data) == layout.block_size and await asyncio.to_thread(
             is_mix_of, layout, address, data, stamps
         ):
@@ -207,7 +215,13 @@ async def _read_payloads(
             yield address, content, decode_payload(records, owner_index=-1)
 
 
-def _get_sector_stamps(data: bytes) -> Int64Array:
+def _list_stamps(layout: Layout, address: int, content: int, data: bytes) -> Int64Array:
     """Return the stamps in invalid bytes, which may be a legal mix of those writes."""
+    edge_stamps: list[int] = []
+    if is_piece(content):
+        piece = BlockPiece.decode_payload(data)
+        edge_stamps = list_edge_stamps(layout, address, piece)
+        data = complete_piece(layout, address, piece, [ZEROS])
     words = np.frombuffer(data, np.int64)
-    return np.unique(words[_STAMP_WORD :: SECTOR_SIZE // words.itemsize])
+    sector_stamps = words[_STAMP_WORD :: SECTOR_SIZE // words.itemsize]
+    return np.union1d(sector_stamps, np.array(edge_stamps, np.int64))

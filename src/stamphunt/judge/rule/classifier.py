@@ -21,7 +21,8 @@ from stamphunt.model.content import (
 from stamphunt.model.findings import FILE_KINDS, FindingKind, classify_content
 from stamphunt.model.layout import BLOCK_MASK, Layout
 from stamphunt.model.records import RecordKind
-from stamphunt.stamp.blocks import find_contained_stamps, generate_block, is_mix_of
+from stamphunt.stamp.blocks import find_contained_stamps, generate_block, identify_bytes, is_mix_of
+from stamphunt.stamp.pieces import BlockPiece, complete_piece
 
 MAX_EXPECTED_STAMPS = 256
 _MAX_MIXED_BYTES = 4 << 20
@@ -93,7 +94,27 @@ class Classifier:
         violation.witness = witness
         return violation
 
-    def classify_invalid_read(self, subject: Subject, data: bytes | None) -> Violation | None:
+    def classify_piece(self, subject: Subject, payload: bytes | None) -> Violation | None:
+        """Judge a piece that identifies no version, as part of the most similar legal block."""
+        layout, address, read = self._layout, subject.address, self._find_read(subject)
+        if payload is None:
+            self.admit_missing_bytes(subject.content, 1)
+            return None
+        piece = BlockPiece.decode_payload(payload)
+        returned = complete_piece(layout, address, piece, [ZEROS])
+        is_unordered = not read or self._state.heap[h.IS_HISTORY_LOST]
+        if is_unordered and self._has_valid_locations(address, returned):
+            return None
+        data = complete_piece(layout, address, piece, self._get_legal_stamps(address, read))
+        content = identify_bytes(layout, address, data)
+        if content >= 0:
+            return None
+        return self.classify_invalid_read(subject._replace(content=content), data, returned)
+
+    def classify_invalid_read(
+        self, subject: Subject, data: bytes | None, returned: bytes | None = None
+    ) -> Violation | None:
+        """For a completed piece, `returned` has zeros where `data` was not read."""
         read = self._find_read(subject)
         defect = get_defect(subject.content)
         if not self._state.heap[h.IS_LINEARIZABLE] and defect in (Defect.TORN, Defect.CORRUPT):
@@ -104,7 +125,7 @@ class Classifier:
                 if data is None:
                     self.admit_missing_bytes(subject.content, int(read != 0))
                 else:
-                    self._mark_mixed_versions(subject, read, data)
+                    self._mark_mixed_versions(subject, read, returned or data)
                 self._remember_mix(subject.content, data)
                 return None
             self._state.outcomes.add_judged_bytes(subject.content)

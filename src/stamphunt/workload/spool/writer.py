@@ -51,6 +51,7 @@ class SpoolWriter:
         self._last_payload_index = 0  # the event that owns the last payload has at most this index
         self._retained_row_count = 0  # payload rows that may replace a file
         self._used_row_count = 0
+        self._last_odd_sequence = -1
 
     def count_free_events(self) -> int:
         confirmed_count = self.header.item(layout.CONFIRMED_EVENT_COUNT)
@@ -68,7 +69,8 @@ class SpoolWriter:
         self, now: int, due_by: int, max_calls: int, max_blocks: int
     ) -> tuple[Int64Array | None, int, int]:
         """Like `client_kernels.start_calls`, with the call table in place of the count."""
-        if (sequence := self.header.item(layout.NEXT_SCHEDULED_SEQUENCE)) > MAX_SEQUENCE:
+        sequence = max(self.header.item(layout.NEXT_SCHEDULED_SEQUENCE), self._last_odd_sequence)
+        if sequence > MAX_SEQUENCE:
             raise OverflowError(
                 f"writer={self.writer} has reached {sequence=}, so its client needs a new writer ID"
             )
@@ -99,11 +101,23 @@ class SpoolWriter:
     def record_timeouts(self, table: Int64Array) -> None:
         client_kernels.record_timeouts(self._arrays, self._cursor, table, read_raw_time())
 
+    def allocate_odd_sequence(self, call_sequence: int) -> int:
+        """Return a new sequence for a read that is a part of the call with `call_sequence`."""
+        self._last_odd_sequence = max(self._last_odd_sequence + 2, call_sequence + 1)
+        return self._last_odd_sequence
+
     def record_event(
-        self, kind: RecordKind, sequence: int, issued_at: int, blocks: range, content: int = 0
+        self,
+        kind: RecordKind,
+        sequence: int,
+        issued_at: int,
+        blocks: range,
+        content: int = 0,
+        completed_at: int = 0,
     ) -> None:
-        """Record something that ends no call."""
-        call = layout.CallDetails(sequence, issued_at, issued_at, read_raw_time(), True)
+        """Record something that ends no call. `completed_at=0` is the present time."""
+        completed_at = completed_at or read_raw_time()
+        call = layout.CallDetails(sequence, issued_at, issued_at, completed_at, True)
         client_kernels.record_event(
             self._arrays, call, kind.value, blocks.start, blocks.stop, content
         )
