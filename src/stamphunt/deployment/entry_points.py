@@ -35,6 +35,7 @@ from stamphunt.model.output_files import (
     get_node_directory,
 )
 from stamphunt.model.process_names import ProcessKind
+from stamphunt.runtime.allocator import limit_malloc_arenas
 from stamphunt.runtime.context import NodeContext, start_listening
 from stamphunt.runtime.disk import Disk
 from stamphunt.targets.control import serve_replica_probe, serve_target_control
@@ -74,6 +75,8 @@ def run_process(
     os.dup2(log_descriptor, 2)
     faulthandler.enable(2)
     configure_logging(log_path, process.name)
+    if process.kind in (ProcessKind.JUDGE, ProcessKind.FILES):  # their threads free large buffers
+        limit_malloc_arenas()  # before the event loop, whose tasks start threads
     uvloop.run(_run_until_exit(run, process, command.writer, send_event))
 
 

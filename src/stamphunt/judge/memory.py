@@ -4,16 +4,13 @@ import asyncio
 import ctypes
 import gc
 
-from stamphunt.runtime.allocator import limit_malloc_arenas
-
 _INTERVAL_SECONDS = 20.0
 
 
 async def release_unused_memory() -> None:
-    """Run until cancelled. Start it before the process has threads."""
+    """Run until cancelled. `malloc_trim` suffices only after `limit_malloc_arenas`."""
     library = ctypes.CDLL(None)
     is_glibc = hasattr(library, "malloc_trim")
-    limit_malloc_arenas()
     while True:
         await asyncio.sleep(_INTERVAL_SECONDS)
         # A closed shard is a few objects with large arrays, which never trigger a full collection.

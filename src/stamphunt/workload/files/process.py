@@ -19,7 +19,6 @@ from stamphunt.judge.files.identity import (
 )
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.store import ABSENT, MetadataStore
-from stamphunt.runtime.allocator import limit_malloc_arenas
 from stamphunt.runtime.context import NodeContext
 from stamphunt.targets.protocol import Target
 from stamphunt.workload.files.control import COMMIT_ENTRIES, CommitReply, ScriptControlLink
@@ -37,7 +36,6 @@ _IDLE_SECONDS = 0.05
 
 async def run_scripted_files(context: NodeContext, target: Target) -> None:
     """Without a load, as in `verify`, it still journals the read-back's wrong replies."""
-    limit_malloc_arenas()  # a mounted store's replies are allocated by hundreds of threads
     observer = FileObserver(context, target)
     allocate_writer = partial(_allocate_writer, context.metadata)
     while (writer := await retry_until_available(allocate_writer)) is None:
