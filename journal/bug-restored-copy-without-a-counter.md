@@ -19,8 +19,6 @@ continuation's files.
 **Cost.** A pipeline that passes a directory between new containers needs `--moved`, or a shared `XDG_STATE_HOME`. `owner.json` has
 one more optional field. Without a writable state directory, one page per run stays in `/dev/shm/` until a reboot.
 
-**Still open.** In a new container, nothing outside the store knows of the continuation, so `--moved` accepts an older copy. So does a
-machine whose counter stopped at that copy's generation, without `--moved`. Both need an owner record in the store, and so a new call
-in every adapter (directory-ownership.md). That was not attempted. Without a recorded birth time, a copy with its original's inode counts as the original.
+**Replaced** by [the owner record](directory-ownership.md), because in a new container `--moved` still accepted an older copy.
 
-**Test.** `tests/independent/test_missing_state_directory.py`. `test_moved_does_not_accept_an_outdated_copy_in_a_new_container` is expected to fail.
+**Test.** `test_missing_state_directory.py`.

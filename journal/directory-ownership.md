@@ -7,12 +7,52 @@ each other's writes.
 | Option | Result |
 |---|---|
 | Record the path | Refuses a renamed directory, and accepts an old copy that is restored in place |
-| An owner record in the store | Exact, but needs a new call in every adapter, and a reachable store before any refusal |
+| An owner record in the store | Rejected at first: it seemed to need a new call in every adapter |
 | Record the directory's inode | Chosen. A rename keeps it, and a copy does not |
 
-A copy whose original is gone may be a move to another disk or an artifact of a CI job, so `verify` and
-`--continue-from` accept it if [a counter](bug-restored-copy-without-a-counter.md) shows that it is current. `clean` does not, because deleting cannot be undone. Two such copies on
-different machines cannot see each other; only a record in the store would catch that.
+A copy whose original is gone may be a move to another disk or an artifact of a CI job. The inode cannot say whether it is
+current. [A counter](bug-restored-copy-without-a-counter.md) in the user's state directory did, but only on one machine: in a new
+container, `clean --moved` of an old artifact deleted the continuation's files. The owner record replaces that counter.
+
+## The owner record
+
+The first table was wrong about its cost: no adapter needs a new call.
+
+| Option | Result |
+|---|---|
+| A file of its own | Rejected. The documented adapter creates exactly `file_count + 1` files, and its client opens only existing ones |
+| New methods of `Target` | Rejected. Existing plugins would stay unprotected |
+| A stamp in two blocks of the probe file | Chosen. Every session can write it, a stamp proves its run and address, and the probe file's audit already accepts any probe stamp there |
+| A generation number as its content | Rejected. Two copies that each go on reach the same number. A random token of 39 bits tells them apart |
+| Write it from a step of the coordinator | Rejected. `clean` has no coordinator, and a refusal would come after the nodes have started |
+| Write it every 2 s during the load | Not built. Writes without history would meet the faults, and a crash would still leave a gap |
+| The store, also on a cluster | Not built. The coordinator's machine has no route to it, and a store that stamphunt runs is down between runs. Every copy of a cluster run's directory works through one etcd, so the token is there |
+
+A command saves the new token in its directory as pending, writes the blocks in turn, reads them back, and then marks the token
+as confirmed. After a crash at any of these steps, the store holds only tokens that the directory knows, and at most one torn block,
+which the audit skips. `tests/deployment/test_owner_record.py` crashes at each of the 12 steps of a run's two writes.
+
+An unknown token proves that a directory is outdated. A missing or damaged record proves nothing, and neither does an older token,
+because a store can lose a write. A copy is then refused. The original is not: it must report a store that has lost everything,
+and resume while its own fault keeps the store down. A corrupt block is not overwritten, because it is a finding.
+
+**Cost.** Four block writes per run, after which a hung store delays the exit by at most 10 s. Reading the record before `verify` may make
+a store repair the probe file. The two synced files every 2 s are gone.
+
+**Limits.**
+
+- A snapshot from during a run that then crashed has the current token. Only the commit marks of that machine expose it, so elsewhere it needs `--moved`.
+- A volume that is rolled back counts as the original. It is accepted if the record is damaged too, or was removed by `clean`.
+- Two directories that write their tokens within the same milliseconds can both go on, because a session has no compare-and-swap.
+- A directory and etcd that are restored together agree with each other. The nodes then refuse a run, but `clean` does not.
+- The inode stays, because only it tells a current copy from its original. The counters of 2d096e4 are still read.
+
+**Replaced tests.** Three tests of `test_missing_state_directory.py` expected "pass --moved" for any copy in a new container. An outdated
+one is now refused as such, a current one is accepted, and the campaign's test removes the record to keep its case.
+`test_restored_snapshot_of_a_crashed_run_causes_no_finding` removed the commit marks and expected the counter to refuse the
+snapshot. It now checks the refusal with the marks, also under `--moved`, and the one without them.
+
+## Continuations
 
 A continuation holds the earlier directory's lock from its verification until it has retired that
 directory. Retiring it first would strand the run whenever a user deletes a stopped continuation.

@@ -7,7 +7,7 @@ import secrets
 import select
 import socket
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Container, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from typing import TypeVar
 
@@ -147,6 +147,18 @@ class Announcer:
 
     def share_status(self, run_id: int, status: Verdict) -> None:
         self._put_value(f"{run_id:016x}/{STATUS_KEY}", status)
+
+    def exchange_owner_token(
+        self, run_id: int, known: Container[int], new_token: int | None
+    ) -> list[int]:
+        """Return the stored token, if any, after writing `new_token` unless it is not `known`."""
+        key = f"{run_id:016x}/owner"
+        entry = self._retry_request(lambda: self._store.get(key))
+        tokens = [msgpack.decode(entry.value, type=int)] if entry else []
+        if new_token is None or not all(token in known for token in tokens):
+            return tokens
+        self._put_value(key, new_token)
+        return [new_token]
 
     def delete_run_keys(self, run_id: int) -> None:
         self._retry_request(lambda: self._store.delete_prefix(f"{run_id:016x}/"))

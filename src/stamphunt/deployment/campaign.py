@@ -8,12 +8,9 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
-from stamphunt.deployment.ownership import (
-    check_generation,
-    check_ownership,
-    has_private_store,
-    is_untracked_copy,
-)
+from stamphunt.deployment.execution import load_cluster_of_run
+from stamphunt.deployment.owner_record import check_owner_record
+from stamphunt.deployment.ownership import check_ownership, get_directory_origin, has_private_store
 from stamphunt.deployment.run_launcher import RunLauncher, get_log_path
 from stamphunt.faults.replay import format_scenario
 from stamphunt.model.campaign import MAX_SEED, Campaign, CampaignRun, CampaignSettings
@@ -65,22 +62,23 @@ def run_campaign(
         campaign = read_json(directory / CAMPAIGN_FILE, Campaign)
         if campaign.is_finished:
             return campaign, None
-        _check_copied_runs(directory)
+        _check_copied_runs(directory, campaign.settings)
         runner = _CampaignRunner(directory.absolute(), campaign, on_progress)
         return campaign, asyncio.run(runner.run_jobs())
 
 
-def _check_copied_runs(directory: Path) -> None:
-    """Refuse a copy that needs `--moved`, before its stopped runs count as inconclusive."""
+def _check_copied_runs(directory: Path, settings: CampaignSettings) -> None:
+    """Refuse a copy that may be outdated, before its stopped runs count as inconclusive."""
+    cluster_file = Path(settings.cluster_file) if settings.cluster_file else None
     for path in files.list_campaign_runs(directory):
         try:
             spec = files.read_spec(path)
-            is_refused = not files.has_final_verdict(path) and is_untracked_copy(path, spec)
+            is_copy = not files.has_final_verdict(path) and get_directory_origin(path) != "original"
         except ConfigurationError:
             continue  # a damaged directory ends only its own run
-        if is_refused:
+        if is_copy:
             check_ownership(path, spec)
-            check_generation(path, spec)
+            check_owner_record(path, spec, load_cluster_of_run(path, cluster_file))
 
 
 def request_finish(directory: Path) -> None:

@@ -15,10 +15,14 @@ from stamphunt.deployment.continuation import is_verification_due
 from stamphunt.deployment.execution import check_cluster_is_free, load_cluster_of_run
 from stamphunt.deployment.leftover_faults import has_leftover_faults
 from stamphunt.deployment.machine import MachineRun
+from stamphunt.deployment.owner_record import (
+    check_not_superseded,
+    check_owner_record,
+    claim_files,
+)
 from stamphunt.deployment.ownership import (
     accept_moved_directory,
-    advance_generation,
-    check_generation,
+    check_not_outdated,
     check_ownership,
     is_run_complete,
 )
@@ -68,7 +72,7 @@ def clean_run(
         if (directory / output_files.RETIRED_FILE).exists():  # its files are another run's, or gone
             _remove_node_data(directory)
             return CleanResult(None)
-        check_generation(directory, spec)
+        check_not_outdated(directory, spec)
         adapter = load_adapter(spec.scenario.target.adapter)
         if not adapter.services and adapter.remove_files is Target.remove_files:
             raise ConfigurationError(
@@ -80,8 +84,14 @@ def clean_run(
         if has_leftover_faults(directory, cluster_file):
             raise ConfigurationError(_LEFTOVER_FAULT_ERROR)
         stack.enter_context(lock_cluster(cluster))
-        if not discard_history and not (directory / output_files.CLEANING_FILE).exists():
-            _check_history_is_saved(directory, spec)
+        if (directory / output_files.CLEANING_FILE).exists():  # it may have removed the record
+            check_not_superseded(directory, spec, cluster)
+        else:
+            check_owner_record(directory, spec, cluster)
+            if not discard_history:
+                _check_history_is_saved(directory, spec)
+            with contextlib.suppress(OSError):  # `clean` must work on a full disk
+                claim_files(directory, spec, cluster, is_optional=True)
         (directory / output_files.CLEANING_FILE).touch()
         if cluster is not None:
             _clean_cluster(cluster, spec)
@@ -91,8 +101,6 @@ def clean_run(
                 spec=spec, index=0, directory=directory, credentials=credentials, cluster=cluster
             )
         )
-        with contextlib.suppress(OSError):
-            advance_generation(directory, spec)
         remove_commit_marks(directory, spec)
         files.retire_run(directory, "was removed from the store by `stamphunt clean`")
         (directory / output_files.CLEANING_FILE).unlink()

@@ -26,7 +26,12 @@ from stamphunt.deployment.execution import (
     prepare_machine,
 )
 from stamphunt.deployment.leftover_faults import has_leftover_faults
-from stamphunt.deployment.ownership import is_run_complete, record_ownership, record_writes
+from stamphunt.deployment.owner_record import (
+    check_not_superseded,
+    check_owner_record,
+    record_writes,
+)
+from stamphunt.deployment.ownership import is_run_complete, record_ownership
 from stamphunt.deployment.plan import plan_run
 from stamphunt.faults.executor import has_unfinished_faults
 from stamphunt.faults.host_config import HostConfig, load_host_config
@@ -83,10 +88,11 @@ def run_scenario(
     )
     if earlier_directory:
         spec = plan_continuation(spec, earlier_directory, cluster_file)
+        check_owner_record(earlier_directory, spec, cluster)
     _check_machines(spec, cluster, load_host_config(host_config))
     store_description = load_host_config(host_config).describe_store()
     files.create_run_directory(directory)
-    record_ownership(directory, earlier_directory)
+    record_ownership(directory)
     files.write_json(directory / STATUS_FILE, create_verdict(spec))
     if store_description is not None:
         (directory / STORE_DESCRIPTION_FILE).write_text(store_description, "utf-8")
@@ -113,9 +119,9 @@ def resume_run(
         _update_reports(directory)
         return files.read_verdict(files.find_result_directory(directory))
     check_history_is_current(directory, spec)
-    _check_machines(
-        spec, load_cluster_of_run(directory, cluster_file), load_host_config(host_config)
-    )
+    cluster = load_cluster_of_run(directory, cluster_file)
+    _check_machines(spec, cluster, load_host_config(host_config))
+    check_owner_record(directory, spec, cluster)
     return _run_to_verdict(spec, directory, cluster_file, host_config, on_status)
 
 
@@ -168,8 +174,16 @@ def verify_run(
         _check_machines(spec, cluster, config)
     with files.lock_run_directory(directory), lock_cluster(cluster):
         check_history_is_current(directory, spec)  # the previous holder may have changed that
-        files.write_spec(_prepare_verify_directory(directory), spec)
-        return execute_run(prepare_machine(spec, directory, cluster, True), config, on_status)
+        check_owner_record(directory, spec, cluster)
+        files.write_spec(results := _prepare_verify_directory(directory), spec)
+        verdict = execute_run(prepare_machine(spec, directory, cluster, True), config, on_status)
+        if verdict.verdict == "fail" and cluster is None:
+            try:
+                check_not_superseded(directory, spec, None)
+            except ConfigurationError:  # the findings may be another directory's writes
+                shutil.rmtree(results.resolve())
+                raise
+        return verdict
 
 
 def _prepare_verify_directory(directory: Path) -> Path:
@@ -210,7 +224,7 @@ def _run_to_verdict(
         check_history_is_current(directory, spec)  # the previous holder may have changed that
         run = prepare_machine(spec, directory, cluster, False)
         is_writing = not files.has_final_verdict(directory)
-        with record_writes(directory, spec) if is_writing else nullcontext():
+        with record_writes(directory, spec, cluster) if is_writing else nullcontext():
             return execute_run(run, load_host_config(host_config), on_status)
 
 

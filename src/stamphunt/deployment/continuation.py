@@ -17,9 +17,10 @@ from stamphunt.agent.spawner import set_parent_death_signal
 from stamphunt.archive.saved_shard import HISTORY_DIRECTORY
 from stamphunt.coordinator.recorded_findings import read_recorded_status
 from stamphunt.deployment.leftover_faults import has_leftover_faults
+from stamphunt.deployment.owner_record import inherit_tokens
 from stamphunt.deployment.ownership import (
-    check_generation,
     check_node_data,
+    check_not_outdated,
     check_ownership,
     has_private_store,
 )
@@ -93,6 +94,7 @@ def copy_earlier_run(earlier_directory: Path, directory: Path, spec: RunSpec) ->
         names = output_files.NODES_DIRECTORY, *output_files.STATE_FILES
         names += (output_files.CHANGE_VERSIONS_DIRECTORY,)
         _copy_files([path for name in names for path in earlier_directory.glob(name)], directory)
+        inherit_tokens(earlier_directory, directory)
     (directory / _EARLIER_RUN_LINK).symlink_to(earlier_directory)
     files.write_spec(directory, spec)
 
@@ -113,13 +115,13 @@ def _describe_continuation(directory: Path) -> str:
 
 
 def check_history_is_current(directory: Path, spec: RunSpec) -> None:
-    """Raise ConfigurationError if another directory may have changed the run's files."""
+    """Raise ConfigurationError if this machine shows that another directory owns the files."""
     files.check_not_retired(directory)
     check_ownership(directory, spec)
     check_node_data(directory, spec)
     if is_verification_due(directory):
         files.check_not_retired((directory / _EARLIER_RUN_LINK).readlink())
-    check_generation(directory, spec)
+    check_not_outdated(directory, spec)
 
 
 def verify_earlier_files(

@@ -15,7 +15,6 @@ from stamphunt.deployment.announcement import Announcer, announce_run, read_curr
 from stamphunt.deployment.cluster_file import Cluster, load_cluster
 from stamphunt.deployment.machine import MachineRun, open_etcd
 from stamphunt.deployment.machine_agent import run_agent
-from stamphunt.deployment.ownership import advance_generation
 from stamphunt.deployment.plan import assign_local_endpoints, update_cluster_endpoints
 from stamphunt.deployment.status_query import read_status
 from stamphunt.deployment.stopped_run import NOT_RUNNING_REASON, mark_as_stopped
@@ -39,7 +38,6 @@ from stamphunt.runtime import run_directory as files
 from stamphunt.runtime.tasks import gather_results
 
 _STATUS_INTERVAL_SECONDS = 0.25
-_GENERATION_INTERVAL_SECONDS = 2.0
 
 StatusCallback = Callable[[Verdict], None]
 
@@ -102,9 +100,8 @@ def execute_run(run: MachineRun, config: HostConfig, on_status: StatusCallback) 
         (results / name).touch()
 
     # Output blocks after Ctrl-S or on a full pipe. In the agent's event loop, that would count as
-    # an outage of the machine. The threads start after the agent has forked.
-    output_executor = ThreadPoolExecutor(2)
-    is_writing = not run.is_verify and not result_files.has_final_verdict()
+    # an outage of the machine. The thread starts after the agent has forked.
+    output_executor = ThreadPoolExecutor(1)
 
     async def watch_status() -> None:
         while True:
@@ -113,18 +110,9 @@ def execute_run(run: MachineRun, config: HostConfig, on_status: StatusCallback) 
             )
             await asyncio.sleep(_STATUS_INTERVAL_SECONDS)
 
-    async def advance_generations() -> None:
-        """Outdate the snapshots of the directory, in case the run crashes before its end."""
-        while is_writing:
-            await asyncio.sleep(_GENERATION_INTERVAL_SECONDS)
-            with contextlib.suppress(OSError):  # a full disk must not end the run
-                await asyncio.get_running_loop().run_in_executor(
-                    output_executor, advance_generation, run.directory, run.spec
-                )
-
     async def run_background_tasks() -> None:
         compactions = [open_etcd(run.cluster).run_compactions()] if run.cluster else []
-        await gather_results([watch_status(), advance_generations(), *compactions])
+        await gather_results([watch_status(), *compactions])
 
     with output_executor:
         try:

@@ -1,15 +1,14 @@
-"""Which output directory may write to a run's files in the store, or delete them.
+"""Tells the output directory that a run created from its copies.
 
-Only one directory has the current history of those files. A copy of it cannot know what the
-original has written since, so it would report false findings, or delete files that are in use.
+A copy cannot know what the original will write, so it would report false findings, or delete files
+that are in use. `owner_record` decides whether a copy whose original is gone is current.
 """
 
 import contextlib
 import os
 import subprocess
-import uuid
-from collections.abc import Iterator
 from pathlib import Path
+from typing import Literal
 
 from msgspec import Struct, structs
 
@@ -30,13 +29,10 @@ from stamphunt.model.stored_json import read_json
 from stamphunt.model.verdict import ARCHIVE_HAS_GAPS
 from stamphunt.runtime import run_directory as files
 from stamphunt.runtime.commit_marks import (
-    get_state_directory,
     lacks_commits,
     list_generation_paths,
-    record_commit_marks,
     remove_commit_marks,
 )
-from stamphunt.runtime.disk import sync_directory
 from stamphunt.targets.registry import list_store_services
 
 _MOVED_HINT = "If no other directory uses the run's files in the store, pass --moved"
@@ -47,12 +43,13 @@ class _DirectoryIdentity(Struct, frozen=True):
 
     path: bytes
     inode: int
-    # A random name that continuations inherit, and how often they have begun or ceased to write.
+    # Of earlier releases, which counted the changes of the files in the user's state directory.
     lineage: str = ""
     generation: int = 0
     format_version: int = FORMAT_VERSION
     # A restored copy often gets the inode of its deleted original. 0 if it is unknown.
     lock_birth_time: float = 0.0
+    is_moved: bool = False  # `--moved` has made a copy the owner
 
 
 def has_private_store(spec: RunSpec) -> bool:
@@ -83,18 +80,25 @@ def check_node_data(directory: Path, spec: RunSpec) -> None:
         )
 
 
-def record_ownership(directory: Path, earlier_directory: Path | None = None) -> None:
-    identity = _create_identity(directory)
-    if earlier := earlier_directory and _load_identity(earlier_directory):
-        identity = structs.replace(identity, lineage=earlier.lineage, generation=earlier.generation)
-    files.write_json(directory / OWNER_FILE, identity)
+def record_ownership(directory: Path) -> None:
+    files.write_json(directory / OWNER_FILE, _create_identity(directory))
+
+
+def get_directory_origin(directory: Path) -> Literal["original", "moved", "copy"]:
+    """Call it after `check_ownership`, which refuses the copies without an OWNER_FILE."""
+    identity = _read_identity(directory)
+    if identity and _is_copy(directory, identity):
+        return "copy"
+    return "moved" if identity and identity.is_moved else "original"
 
 
 def accept_moved_directory(directory: Path) -> None:
     """Take the user's word where a copy cannot be told from the run's current directory."""
     if (directory / LOCK_FILE).exists() and (directory / SPEC_FILE).exists():
         if not (identity := _read_identity(directory)):
-            files.write_json(directory / OWNER_FILE, _load_identity(directory))
+            is_moved = _is_newer_than_its_run(directory, files.read_spec(directory))
+            identity = structs.replace(_load_identity(directory), is_moved=is_moved)
+            files.write_json(directory / OWNER_FILE, identity)
         elif files.get_running_pid(directory):
             return
         elif not _is_copy(directory, identity):
@@ -102,50 +106,22 @@ def accept_moved_directory(directory: Path) -> None:
             check_ownership(directory, spec := files.read_spec(directory))
             remove_commit_marks(directory, spec)
         else:
-            _transfer_ownership(directory)
+            _transfer_ownership(directory, identity)
 
 
-def _transfer_ownership(directory: Path) -> None:
+def _transfer_ownership(directory: Path, earlier: _DirectoryIdentity) -> None:
     """Make `directory` the original, so that its copies are refused, unless it is refused too."""
     spec = files.read_spec(directory)
     with contextlib.suppress(ConfigurationError):  # the command reports it, if it uses the store
         check_ownership(directory, spec)
-        _check_not_outdated(directory, spec)
-        record_ownership(directory, earlier_directory=directory)
-
-
-@contextlib.contextmanager
-def record_writes(directory: Path, spec: RunSpec) -> Iterator[None]:
-    """Outdate every copy of `directory` that is made before the end of the block."""
-    advance_generation(directory, spec)
-    # On a cluster, the journal is not in the directory.
-    has_marks = len(spec.machine_names) == 1 and not has_private_store(spec)
-    with record_commit_marks(directory, spec) if has_marks else contextlib.nullcontext():
-        try:
-            yield
-        finally:
-            with contextlib.suppress(OSError):  # a full disk must not hide the result
-                advance_generation(directory, spec)
-
-
-def check_generation(directory: Path, spec: RunSpec) -> None:
-    """Raise ConfigurationError if `directory` is outdated, or a copy that may be."""
-    _check_not_outdated(directory, spec)
-    if is_untracked_copy(directory, spec):
-        raise ConfigurationError(
-            f"{directory} is a copy of a run's directory, and may be outdated: "
-            f"{get_state_directory()} has no current counter of that run. If no "
-            "other copy has been resumed or continued since this one was made, pass --moved"
+        check_not_outdated(directory, spec)
+        identity = structs.replace(
+            _create_identity(directory),
+            lineage=earlier.lineage,
+            generation=earlier.generation,
+            is_moved=True,
         )
-
-
-def is_untracked_copy(directory: Path, spec: RunSpec) -> bool:
-    """Return whether `directory` is a copy whose later states this user would not have recorded."""
-    if has_private_store(spec) or not (identity := _read_identity(directory)):
-        return False
-    # A crash in `advance_generation` leaves the counter behind by one.
-    is_tracked = _read_generation(identity) >= max(identity.generation - 1, 1)
-    return not is_tracked and _is_copy(directory, identity)
+        files.write_json(directory / OWNER_FILE, identity)
 
 
 def _is_copy(directory: Path, identity: _DirectoryIdentity) -> bool:
@@ -154,10 +130,10 @@ def _is_copy(directory: Path, identity: _DirectoryIdentity) -> bool:
     return identity.inode != current.inode or len(birth_times) > 1
 
 
-def _check_not_outdated(directory: Path, spec: RunSpec) -> None:
+def check_not_outdated(directory: Path, spec: RunSpec) -> None:
     """Raise ConfigurationError if this machine has seen a later state of `directory`."""
     identity = _load_identity(directory)
-    if _read_generation(identity) > identity.generation:
+    if identity.lineage and _read_generation(identity) > identity.generation:
         raise ConfigurationError(
             f"{directory} is outdated, as after a restore from a backup: the run's files in the "
             "store were changed through a later state or another copy of it"
@@ -170,31 +146,12 @@ def _check_not_outdated(directory: Path, spec: RunSpec) -> None:
 
 
 def _read_generation(identity: _DirectoryIdentity) -> int:
-    """Return the last generation of the lineage that this machine has recorded, or 0."""
+    """Return the last generation of the lineage that an earlier release has recorded, or 0."""
     generation = 0
     for path in list_generation_paths(identity.lineage):
         with contextlib.suppress(NotADirectoryError, PermissionError):
             generation = max(generation, VersionFile(path).read_version())
     return generation
-
-
-def advance_generation(directory: Path, spec: RunSpec) -> None:
-    if has_private_store(spec):
-        return
-    identity = _load_identity(directory)
-    lineage = identity.lineage or uuid.uuid5(uuid.uuid4(), os.fsencode(directory).hex()).hex
-    identity = structs.replace(identity, lineage=lineage, generation=identity.generation + 1)
-    files.write_json(directory / OWNER_FILE, identity)
-    for path in list_generation_paths(lineage):
-        with contextlib.suppress(OSError):
-            path.parent.mkdir(parents=True, exist_ok=True)
-            is_new, version_file = not path.exists(), VersionFile(path)
-            version_file.record_version(identity.generation)
-            version_file.sync_version()
-            if is_new:
-                sync_directory(path.parent)
-            if version_file.read_version() == identity.generation:
-                return
 
 
 def _find_original(identity: _DirectoryIdentity, directory: Path) -> Path:

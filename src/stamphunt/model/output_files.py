@@ -9,6 +9,7 @@ EVIDENCE_FILE = "evidence.json"
 FINISH_REQUEST_FILE = "finish-requested"
 RETIRED_FILE = "retired"  # says why the run's history no longer describes the store
 OWNER_FILE = "owner.json"  # tells the directory that a run created from its copies
+OWNER_TOKENS_FILE = "owner-tokens.json"  # what the directory has written to the owner record
 LOCK_FILE = "lock"
 TRANSFER_LOCK_FILE = "transfer.lock"  # a continuation leaves LOCK_FILE to its verification
 CLEANING_FILE = "cleaning"  # exists while `stamphunt clean` has not completed

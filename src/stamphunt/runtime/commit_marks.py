@@ -102,19 +102,29 @@ def get_state_directory() -> Path:
 
 
 def list_generation_paths(lineage: str) -> list[Path]:
-    """Return the file of a lineage's counter, and the fallback if that cannot be written."""
+    """Return where earlier releases counted the changes of a lineage's files."""
     name = f"{lineage}.version"
     return [get_state_directory() / name, SHARED_MEMORY_DIRECTORY / f"stamphunt-{name}"]
 
 
-def lacks_commits(directory: Path, spec: RunSpec) -> bool:
-    own, shared, durable = _get_directories(directory, spec)
+def has_commit_marks(directory: Path, spec: RunSpec) -> bool:
+    """Return whether the run has crashed on this machine, so that `lacks_commits` is exact."""
+    return bool(_list_marks(directory, spec))
+
+
+def _list_marks(directory: Path, spec: RunSpec) -> list[Path]:
+    _, shared, durable = _get_directories(directory, spec)
     paths = list(shared.glob("*"))
     with contextlib.suppress(OSError):  # without a state directory, this user has no durable marks
         paths += durable.glob("*")
+    return paths
+
+
+def lacks_commits(directory: Path, spec: RunSpec) -> bool:
+    own = _get_directories(directory, spec).own
     return any(
         _read_count(path) > _read_count(own / path.name) and not _has_last_commit(directory, path)
-        for path in paths
+        for path in _list_marks(directory, spec)
     )
 
 

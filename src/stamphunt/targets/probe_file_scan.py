@@ -11,6 +11,7 @@ from stamphunt.model.layout import Layout, make_address
 from stamphunt.stamp.blocks import identify_bytes
 from stamphunt.targets.control_protocol import PROBE_WRITER, ProbeFileScan, ProbeFileScanResult
 from stamphunt.targets.extents import ExtentReader, open_copy
+from stamphunt.targets.owner_blocks import is_torn_token
 from stamphunt.targets.protocol import (
     MEDIA_ERRORS,
     PAGE_SIZE,
@@ -71,6 +72,8 @@ def _iterate_suspects(
                 address
                 for address, block in blocks
                 if block.any()
-                and identify_bytes(layout, address, block.tobytes()) < make_stamp(PROBE_WRITER, 0)
+                and (content := identify_bytes(layout, address, block.tobytes()))
+                < make_stamp(PROBE_WRITER, 0)
+                and not is_torn_token(layout, address, content)
             ]
         offset += length

@@ -80,8 +80,10 @@ def test_restored_snapshot_of_a_crashed_run_causes_no_finding(tmp_path, store):
         run.wait_for_load_seconds(run.read_status()["timings"]["load_seconds"] + 8)
 
     directory, snapshot = crash_after_snapshot(tmp_path, store, wait_before_crash)
-    remove_commit_marks(directory, read_spec(directory))  # the generation alone must refuse it
     check_snapshot_is_refused(directory, snapshot)
+    assert_refusal(run_command("finish", directory, "--moved"), "is outdated")
+    remove_commit_marks(directory, read_spec(directory))  # as on another machine
+    assert_refusal(run_command("finish", directory), "may be outdated")
 
 
 @pytest.mark.parametrize("is_rebooted", [False, True])
@@ -92,7 +94,6 @@ def test_snapshot_from_just_before_a_crash_is_refused(tmp_path, store, is_reboot
             wait_until(lambda: lacks_commits(snapshot, read_spec(snapshot)))
 
     directory, snapshot = crash_after_snapshot(tmp_path, store, wait_for_commit)
-    shutil.copy(directory / "owner.json", snapshot)  # as if the generation had not advanced
     if is_rebooted:
         clear_shared_marks(directory)
     check_snapshot_is_refused(directory, snapshot)
