@@ -5,10 +5,16 @@ import math
 from msgspec import Struct
 
 from stamphunt.deployment.plan import plan_layout
+from stamphunt.faults.requirements import has_disk_fault
+from stamphunt.filestore.options import parse_options
+from stamphunt.filestore.storage import compute_segment_bytes
+from stamphunt.filestore.tree.file_tree import RESERVED_SPACE_BYTES
 from stamphunt.model.fault_settings import count_scheduled_faults
 from stamphunt.model.records import RECORD_SIZE
 from stamphunt.model.scenario import MIB, Contract, Phase, Scenario
 from stamphunt.model.units import format_duration, format_size
+from stamphunt.runtime.run_directory import RESERVE_BYTES
+from stamphunt.targets.reference import ReferenceTarget
 from stamphunt.targets.registry import load_adapter
 
 _SHARED_MEMORY = 250 * MIB
@@ -17,7 +23,15 @@ _MAX_HISTORY_NODE_MEMORY = 1024 * MIB
 _INDEX_BYTES_PER_BLOCK = 64
 _HISTORY_COPY_COUNT = 4  # three in the journal, and one in the output directory
 _WRITE_AHEAD_LOG_SIZE = 32 * MIB  # per history node
+_OUTPUT_DIRECTORY_SIZE = 4 * MIB + RESERVE_BYTES  # the metadata store, logs and reports
+_SPOOL_SIZE = MIB // 2  # per client
+_UNDO_BYTES_PER_SEGMENT_BYTE = 1.5  # an emulated power loss keeps what unsynced writes replaced
+_LOOP_DISK_OVERHEAD = 16 * MIB  # per server
 _STARTUP_SECONDS = 3.0
+_CLOSING_SECONDS = 3.0
+_CREATION_SECONDS_PER_COPY = 0.001  # of a file: creating it, and its first synced write
+_AUDIT_SECONDS_PER_COPY = 0.001  # two passes, the read-back and the closing probes
+_SCRIPT_AUDIT_SECONDS = 6.0
 _DISK_BYTES_PER_SECOND = 200 * MIB
 _UNTHROTTLED_BLOCK_WRITES_PER_SECOND = 20_000
 _STORE_BYTES_PER_FILE_STEP = 2000
@@ -34,6 +48,7 @@ class Estimates(Struct, kw_only=True):
     memory_bytes: int
     history_disk_bytes: int
     store_disk_bytes: int
+    includes_store_logs: bool
     load_seconds: float
     heal_window_seconds: float
     seconds_on_one_machine: float
@@ -63,11 +78,17 @@ def compute_estimates(scenario: Scenario, server_count: int, contract: Contract)
     store_bytes += file_steps * _STORE_BYTES_PER_FILE_STEP * contract.replica_count
     # The prefill writes, the final audit reads every replica, and the read-back reads one.
     disk_bytes = prefill_bytes + store_bytes * (1 + 1 / contract.replica_count)
+    copy_count = (layout.file_count + 1) * contract.replica_count
     disk_seconds = disk_bytes / _DISK_BYTES_PER_SECOND
+    disk_seconds += copy_count * (_CREATION_SECONDS_PER_COPY + _AUDIT_SECONDS_PER_COPY)
+    if issubclass(adapter, ReferenceTarget):
+        store_bytes += server_count * _estimate_server_overhead(scenario)
     heal_window = max([contract.heal_window, *(item.heal_window or 0 for item in scenario.faults)])
-    fixed_seconds = _STARTUP_SECONDS + scenario.duration + heal_window
+    fixed_seconds = _STARTUP_SECONDS + scenario.duration + heal_window + _CLOSING_SECONDS
+    fixed_seconds += _SCRIPT_AUDIT_SECONDS if workload.files else 0
     history_bytes = record_count * RECORD_SIZE * _HISTORY_COPY_COUNT + index_bytes
     history_bytes += file_steps * _HISTORY_BYTES_PER_FILE_STEP * _HISTORY_COPY_COUNT
+    history_bytes += _OUTPUT_DIRECTORY_SIZE + _SPOOL_SIZE * workload.client_count
     history_memory = min(index_bytes, _MAX_HISTORY_NODE_MEMORY * scenario.checker.node_count)
     return Estimates(
         process_count=process_count,
@@ -80,10 +101,25 @@ def compute_estimates(scenario: Scenario, server_count: int, contract: Contract)
             history_bytes + _WRITE_AHEAD_LOG_SIZE * scenario.checker.node_count
         ),
         store_disk_bytes=round(store_bytes),
+        includes_store_logs=issubclass(adapter, ReferenceTarget),
         load_seconds=scenario.duration,
         heal_window_seconds=heal_window,
         seconds_on_one_machine=round(fixed_seconds + disk_seconds),
         seconds_on_cluster=round(fixed_seconds + disk_seconds / server_count),
+    )
+
+
+def _estimate_server_overhead(scenario: Scenario) -> float:
+    """Return the bytes that a server of the reference store needs besides its replicas."""
+    segment_bytes = compute_segment_bytes(scenario, parse_options(scenario).server_count)
+    real_bytes = _LOOP_DISK_OVERHEAD * has_disk_fault(scenario, "server", has_services=True)
+    has_power_loss = "power_loss" in scenario.get_fault_actions("server")
+    emulated_bytes = _UNDO_BYTES_PER_SEGMENT_BYTE * segment_bytes * has_power_loss
+    fault_bytes = {"real": real_bytes, "emulated": emulated_bytes}.get(
+        scenario.disk_faults, max(real_bytes, emulated_bytes)
+    )
+    return (
+        2 * segment_bytes + fault_bytes + (RESERVED_SPACE_BYTES if scenario.workload.files else 0)
     )
 
 
@@ -123,7 +159,8 @@ def describe_estimates(estimates: Estimates) -> list[str]:
         "Processes": f"{estimates.process_count:,}",
         "Memory": format_size(estimates.memory_bytes),
         "History disk": f"{format_size(estimates.history_disk_bytes)} before compression",
-        "Store disk": f"{format_size(estimates.store_disk_bytes)} of replica files",
+        "Store disk": f"{format_size(estimates.store_disk_bytes)} of replica files"
+        + (" and logs" if estimates.includes_store_logs else ", without the store's own logs"),
         "Time": f"{format_duration(estimates.seconds_on_one_machine)} on one machine, "
         f"{format_duration(estimates.seconds_on_cluster)} with one disk per server",
         "": f"(load {format_duration(estimates.load_seconds)}, heal window "

@@ -66,7 +66,7 @@ class _QueuedRecord(NamedTuple):
     is_applied: asyncio.Future[None]
 
 
-def _compute_segment_bytes(scenario: Scenario, server_count: int) -> int:
+def compute_segment_bytes(scenario: Scenario, server_count: int) -> int:
     """Return a size for a few seconds of load, since each segment costs a sync of the data files.
 
     `journal/reference-store.md` has the measurements.
@@ -81,7 +81,7 @@ def _compute_segment_bytes(scenario: Scenario, server_count: int) -> int:
 class Storage:
     def __init__(self, context: NodeContext, topology: GroupTopology) -> None:
         scenario = context.spec.scenario
-        segment_bytes = _compute_segment_bytes(scenario, topology.group_count)
+        segment_bytes = compute_segment_bytes(scenario, topology.group_count)
         self._wal = StoreLog(context.disk, segment_bytes)
         snapshot_bytes = min(segment_bytes // 4, _MAX_SNAPSHOT_BYTES)
         dirty_capacity = snapshot_bytes // _ENCODED_EXTENT_BYTES // REPLICA_COUNT

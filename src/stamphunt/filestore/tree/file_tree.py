@@ -15,7 +15,7 @@ from stamphunt.runtime.disk import FALLOC_FL_KEEP_SIZE, Disk, call_fallocate
 from stamphunt.runtime.undo_data import find_data_ranges
 
 _RESERVE_FILE = "reserved-space"
-_RESERVE_BYTES = 2 << 20
+RESERVED_SPACE_BYTES = 2 << 20
 
 
 class FileTree:
@@ -77,12 +77,15 @@ class FileTree:
     def has_free_bytes(self, size: int) -> bool:
         """Return whether updates of `size` bytes fit, and a reserve in case the disk then fills."""
         disk = self._disk
-        if disk.is_over_quota() or shutil.disk_usage(disk.directory).free < size + _RESERVE_BYTES:
+        if (
+            disk.is_over_quota()
+            or shutil.disk_usage(disk.directory).free < size + RESERVED_SPACE_BYTES
+        ):
             return False
         if not self._has_reserve:
             try:
                 with closing(disk.open_file(disk.directory / _RESERVE_FILE, create=True)) as file:
-                    file.allocate(0, _RESERVE_BYTES)
+                    file.allocate(0, RESERVED_SPACE_BYTES)
             except OSError as error:
                 if error.errno not in NO_SPACE_ERRORS:
                     raise
