@@ -36,12 +36,17 @@ An unknown token proves that a directory is outdated. A missing or damaged recor
 because a store can lose a write. A copy is then refused. The original is not: it must report a store that has lost everything,
 and resume while its own fault keeps the store down. A corrupt block is not overwritten, because it is a finding.
 
-**Cost.** Four block writes per run, after which a hung store delays the exit by at most 10 s. Reading the record before `verify` may make
-a store repair the probe file. The two synced files every 2 s are gone.
+**Cost.** Four block writes per run, after which a hung store delays the exit by at most 10 s. The two synced files every 2 s are gone.
+
+**What failed.** The first version read the record before `verify`. On a store whose reads repair a file, four tests of
+`test_pending_verification.py` then passed with a corrupt copy of the probe file. A local verification only reads, so it now checks the record
+afterwards, and discards its result if it is refused. That refusal takes as long as the verification. For the same reason, a run
+that ends as `pending` writes no last token, and leaves its commit marks.
 
 **Limits.**
 
 - A snapshot from during a run that then crashed has the current token. Only the commit marks of that machine expose it, so elsewhere it needs `--moved`.
+- A stop and a resume must use the record before the probe file's copies are compared. A store that repairs on a read can then hide a wrong copy of that file.
 - A volume that is rolled back counts as the original. It is accepted if the record is damaged too, or was removed by `clean`.
 - Two directories that write their tokens within the same milliseconds can both go on, because a session has no compare-and-swap.
 - A directory and etcd that are restored together agree with each other. The nodes then refuse a run, but `clean` does not.

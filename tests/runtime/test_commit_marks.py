@@ -24,8 +24,8 @@ def test_own_count_is_synced_first_if_history_nodes_have_faults(
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
     monkeypatch.setattr(commit_marks, "SHARED_MEMORY_DIRECTORY", tmp_path)
     monkeypatch.setattr(os, "fdatasync", record_sync)
-    with commit_marks.record_commit_marks(context.machine_directory, context.spec):
-        write = commit_marks.CommittedWrite("wal", 0, b"frames")
-        commit_marks.CommitMark(context).count_commit(context.machine_directory, write)
+    commit_marks.create_commit_marks(context.machine_directory, context.spec)
+    write = commit_marks.CommittedWrite("wal", 0, b"frames")
+    commit_marks.CommitMark(context).count_commit(context.machine_directory, write)
     directories = [path.relative_to(tmp_path).parts[0] for path in synced_paths]
     assert directories == ["run"] * len(checker_actions) + ["state"]

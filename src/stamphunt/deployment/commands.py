@@ -14,6 +14,7 @@ from stamphunt.deployment.cluster_file import Cluster, load_cluster
 from stamphunt.deployment.continuation import (
     check_history_is_current,
     copy_earlier_run,
+    find_owner_directory,
     is_verification_due,
     plan_continuation,
     verify_earlier_files,
@@ -27,7 +28,6 @@ from stamphunt.deployment.execution import (
 )
 from stamphunt.deployment.leftover_faults import has_leftover_faults
 from stamphunt.deployment.owner_record import (
-    check_not_superseded,
     check_owner_record,
     record_writes,
 )
@@ -88,7 +88,8 @@ def run_scenario(
     )
     if earlier_directory:
         spec = plan_continuation(spec, earlier_directory, cluster_file)
-        check_owner_record(earlier_directory, spec, cluster)
+        if cluster is not None:  # otherwise after the verification
+            check_owner_record(earlier_directory, spec, cluster)
     _check_machines(spec, cluster, load_host_config(host_config))
     store_description = load_host_config(host_config).describe_store()
     files.create_run_directory(directory)
@@ -121,7 +122,8 @@ def resume_run(
     check_history_is_current(directory, spec)
     cluster = load_cluster_of_run(directory, cluster_file)
     _check_machines(spec, cluster, load_host_config(host_config))
-    check_owner_record(directory, spec, cluster)
+    if cluster is not None or not is_verification_due(directory):
+        check_owner_record(directory, spec, cluster)
     return _run_to_verdict(spec, directory, cluster_file, host_config, on_status)
 
 
@@ -174,12 +176,14 @@ def verify_run(
         _check_machines(spec, cluster, config)
     with files.lock_run_directory(directory), lock_cluster(cluster):
         check_history_is_current(directory, spec)  # the previous holder may have changed that
-        check_owner_record(directory, spec, cluster)
+        if cluster is not None:
+            check_owner_record(find_owner_directory(directory), spec, cluster)
         files.write_spec(results := _prepare_verify_directory(directory), spec)
         verdict = execute_run(prepare_machine(spec, directory, cluster, True), config, on_status)
-        if verdict.verdict == "fail" and cluster is None:
+        # A read of the record may repair the probe file, whose copies must be compared first.
+        if cluster is None and verdict.verdict in ("pass", "fail"):
             try:
-                check_not_superseded(directory, spec, None)
+                check_owner_record(find_owner_directory(directory), spec, None)
             except ConfigurationError:  # the findings may be another directory's writes
                 shutil.rmtree(results.resolve())
                 raise

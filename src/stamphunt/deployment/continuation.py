@@ -110,6 +110,12 @@ def is_verification_due(directory: Path) -> bool:
     return False
 
 
+def find_owner_directory(directory: Path) -> Path:
+    """Until a continuation has verified the files, they belong to the earlier run's directory."""
+    link = directory / _EARLIER_RUN_LINK
+    return link.readlink() if is_verification_due(directory) and link.exists() else directory
+
+
 def _describe_continuation(directory: Path) -> str:
     return f"was continued in {directory.resolve()}; use that directory"
 

@@ -20,8 +20,12 @@ from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.output_files import OWNER_TOKENS_FILE
 from stamphunt.model.run import FORMAT_VERSION, RunSpec
 from stamphunt.model.stored_json import read_json
-from stamphunt.runtime.commit_marks import has_commit_marks, record_commit_marks
-from stamphunt.runtime.run_directory import write_json
+from stamphunt.runtime.commit_marks import (
+    create_commit_marks,
+    has_commit_marks,
+    remove_commit_marks,
+)
+from stamphunt.runtime.run_directory import has_final_verdict, read_verdict, write_json
 from stamphunt.targets.owner_blocks import create_token
 
 _REQUIRED_TIMEOUT_SECONDS = 120.0
@@ -108,17 +112,27 @@ def record_writes(directory: Path, spec: RunSpec, cluster: Cluster | None) -> It
     if _has_files(directory, spec):  # they may be unavailable until the run has undone its fault
         claim_files(directory, spec, cluster, is_optional=not is_transfer)
     record_ownership(directory)
-    # On a cluster, the journal is not in the directory.
-    has_marks = len(spec.machine_names) == 1
-    with record_commit_marks(directory, spec) if has_marks else contextlib.nullcontext():
-        try:
-            yield
-        finally:
-            # A broken store or a full disk must not hide the result.
-            with contextlib.suppress(TokenUnavailableError, ConfigurationError, OSError):
-                if _has_files(directory, spec):
-                    timeout = _OPTIONAL_TIMEOUT_SECONDS
-                    _replace_token(directory, spec, cluster, timeout, is_release=True)
+    if len(spec.machine_names) == 1:  # on a cluster, the journal is not in the directory
+        create_commit_marks(directory, spec)
+    try:
+        yield
+    finally:
+        # A broken store or a full disk must not hide the result.
+        with contextlib.suppress(TokenUnavailableError, ConfigurationError, OSError):
+            _release_files(directory, spec, cluster)
+
+
+def _release_files(directory: Path, spec: RunSpec, cluster: Cluster | None) -> None:
+    """Without a new token, the commit marks stay to expose the copies from during the run."""
+    if (
+        has_final_verdict(directory)
+        and read_verdict(directory).verdict == "pending"
+        and not cluster
+    ):
+        return  # a client's call may repair the probe file, whose copies are still to be compared
+    if _has_files(directory, spec):
+        _replace_token(directory, spec, cluster, _OPTIONAL_TIMEOUT_SECONDS, is_release=True)
+    remove_commit_marks(directory, spec)
 
 
 def _has_files(directory: Path, spec: RunSpec) -> bool:

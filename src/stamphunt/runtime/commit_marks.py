@@ -10,7 +10,6 @@ import contextlib
 import os
 import shutil
 import struct
-from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -40,7 +39,7 @@ class _MarkDirectories(NamedTuple):
 
 
 class CommitMark:
-    """It does nothing outside of `record_commit_marks`."""
+    """It does nothing before `create_commit_marks`."""
 
     def __init__(self, context: NodeContext) -> None:
         self._count = 0
@@ -74,17 +73,11 @@ class CommitMark:
                 os.fdatasync(self._descriptors[-1])
 
 
-@contextlib.contextmanager
-def record_commit_marks(directory: Path, spec: RunSpec) -> Iterator[None]:
-    """Only a crash leaves the marks behind."""
+def create_commit_marks(directory: Path, spec: RunSpec) -> None:
     with contextlib.suppress(OSError):
         for path in _get_directories(directory, spec):
             path.mkdir(mode=0o700, exist_ok=True)
         sync_directory(get_state_directory())
-    try:
-        yield
-    finally:
-        remove_commit_marks(directory, spec)
 
 
 def remove_commit_marks(directory: Path, spec: RunSpec) -> None:
@@ -108,7 +101,7 @@ def list_generation_paths(lineage: str) -> list[Path]:
 
 
 def has_commit_marks(directory: Path, spec: RunSpec) -> bool:
-    """Return whether the run has crashed on this machine, so that `lacks_commits` is exact."""
+    """Return whether the run has left marks on this machine, so that `lacks_commits` is exact."""
     return bool(_list_marks(directory, spec))
 
 
