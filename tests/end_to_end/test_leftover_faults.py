@@ -99,9 +99,12 @@ def test_finished_campaign_refuses_another_store_and_shows_a_failed_verification
     options = "--baseline", directory, "--seeds=1", "--output-directory", tmp_path / "gate"
     assert "target.adapter" in run_stamphunt("campaign", *options, exit_code=2).stderr
     next(tmp_path.glob("store/*/f0")).write_bytes(b"X" * 65536)
-    run_stamphunt("verify", directory / "seed-1", exit_code=1)
-    run_stamphunt("finish", directory, exit_code=1)
-    assert "<failure" in (directory / "junit.xml").read_text()
+    for command, path in ("verify", directory / "seed-1"), ("finish", directory):
+        run_stamphunt(command, path, exit_code=1)
+        campaign = json.loads((directory / "campaign.json").read_text())
+        assert campaign["verdict"] == "fail"
+        assert sum(reason.startswith("fail in seed-1") for reason in campaign["reasons"]) == 1
+        assert "<failure" in (directory / "junit.xml").read_text()
 
 
 def test_campaign_and_junit_say_that_replicas_were_not_compared(tmp_path):

@@ -105,10 +105,11 @@ def test_further_runs_of_a_seed_are_no_evidence_of_a_higher_rate():
     assert decide_gate(baseline + create_runs(hits=range(12)), baseline) == ("pass", "known")
 
 
-def test_one_event_with_many_findings_is_one_trial():
+def test_one_event_with_many_findings_neither_fails_nor_passes():
     baseline = create_runs(hits=[0])
     candidate = [*baseline[:7], create_run(8, hits=[1], count=5000)]
-    assert decide_gate(candidate, baseline) == ("pass", "known")
+    assert decide_gate(candidate, baseline) == ("inconclusive", "worse")
+    assert decide_gate(baseline, candidate) == ("pass", "known")
 
 
 def test_defect_of_every_trial_is_worse_by_its_count():
@@ -275,3 +276,24 @@ def test_second_baseline_accepts_a_defect_in_either_order():
     for baseline in clean + found, found + clean:
         assert decide_gate(create_runs(hits=[0]), baseline) == ("pass", "known")
         assert decide_gate(create_runs(hits=range(12)), baseline) == ("fail", "worse")
+
+
+@pytest.mark.parametrize(
+    ("count", "is_retry", "expected"),
+    [
+        (2945, False, ("inconclusive", "worse")),
+        (2945, True, ("inconclusive", "worse")),
+        (190, False, ("pass", "known")),
+    ],
+)
+def test_one_run_far_beyond_the_baselines_worst_is_not_known(count, is_retry, expected):
+    baseline = create_runs(hits=[0], count=20)
+    candidate = [*baseline, create_run(1 if is_retry else 9, hits=[0], count=count)]
+    assert decide_gate(candidate, baseline) == expected
+
+
+def test_seed_that_breaks_the_store_passes_only_if_one_of_the_baseline_did():
+    healthy = create_runs(hits=[0])
+    broken = [*healthy, create_run(9, hits=[0], has_broken_store=True)]
+    assert decide_gate(broken, healthy)[0] == "inconclusive"
+    assert decide_gate(broken, broken)[0] == "pass"

@@ -108,12 +108,13 @@ def _run_command(
     rereads_host_config: bool = True,
 ) -> int:
     reject_pipes(arguments.cluster, arguments.host_config if rereads_host_config else None)
+    earlier_directory = getattr(arguments, "continue_from", None)
+    directories = [directory, earlier_directory] if earlier_directory else [directory]
     if arguments.moved:
         from stamphunt.deployment.ownership import accept_moved_directory
 
-        accept_moved_directory(directory)
-        if earlier_directory := getattr(arguments, "continue_from", None):
-            accept_moved_directory(earlier_directory)
+        for path in directories:
+            accept_moved_directory(path)
     with show_progress() as on_status:
         verdict = command(
             directory,
@@ -121,6 +122,11 @@ def _run_command(
             host_config=arguments.host_config,
             on_status=on_status,
         )
+    if verdict.verdict == "fail":
+        from stamphunt.deployment.result_summary import update_campaign_files
+
+        for path in directories:
+            update_campaign_files(path)
     return _print_result(verdict, directory, results, arguments.json)
 
 

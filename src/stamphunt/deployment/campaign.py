@@ -8,10 +8,12 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
+from stamphunt.deployment.campaign_status import add_later_results
 from stamphunt.deployment.execution import load_cluster_of_run
 from stamphunt.deployment.owner_record import check_owner_record
 from stamphunt.deployment.ownership import check_ownership, get_directory_origin, has_private_store
-from stamphunt.deployment.run_launcher import RunLauncher, get_log_path
+from stamphunt.deployment.run_launcher import CommandResult, RunLauncher, get_log_path
+from stamphunt.deployment.store_health import create_control_scenario, has_missed_heal
 from stamphunt.faults.replay import format_scenario
 from stamphunt.model.campaign import MAX_SEED, Campaign, CampaignRun, CampaignSettings
 from stamphunt.model.errors import ConfigurationError
@@ -40,6 +42,7 @@ _OUTCOMES_BY_SEVERITY: tuple[Outcome, ...] = ("fail", "inconclusive", "pending")
 _UNFINISHED_REASON = "the campaign has not finished; --resume continues a stopped one"
 _OMISSIONS = ("compare_replicas = false", "the load was ended after")
 _MAX_CONSECUTIVE_FAILURES = 3
+_CONTROL_RUN_COUNT = 3  # a known defect may hit one of them by chance
 _POLL_INTERVAL_SECONDS = 0.25
 
 
@@ -161,6 +164,17 @@ def _get_start_time(run_directory: Path) -> int:
     return (run_directory / SPEC_FILE).stat().st_mtime_ns
 
 
+def _create_left_fault_error(directory: Path) -> ConfigurationError:
+    return ConfigurationError(
+        f"{_get_title(directory)} could not undo a fault, which would hit the next runs; see "
+        f"{get_log_path(directory)}, remove the cause, and use --resume"
+    )
+
+
+def _get_title(run_directory: Path) -> str:
+    return run_directory.name.replace("-", " ")
+
+
 class _CampaignRunner:
     def __init__(
         self, directory: Path, campaign: Campaign, on_progress: Callable[[str], None]
@@ -191,6 +205,9 @@ class _CampaignRunner:
         for path in files.list_campaign_runs(self._directory):
             if path.name not in self._started_names and await self._launcher.has_left_fault(path):
                 self._faulty_runs.append(path)
+        for path in files.list_control_runs(self._directory):
+            if await self._launcher.has_left_fault(path):  # even if no further run starts
+                await self._launcher.execute_run(path, ["--resume"])
         await asyncio.gather(*(self._run_job() for _ in range(self._settings.job_count)))
         has_verdicts = all(run.has_verdict for run in self._campaign.all_runs)
         self._campaign.is_finished = has_verdicts and not self._launcher.is_stopping
@@ -206,9 +223,12 @@ class _CampaignRunner:
             if time.monotonic() < self._heal_deadline:
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
                 continue
-            self._started_names.add(plan.name)
             try:
-                await self._run_plan(plan)
+                if self._campaign.suspect_run and self._settings.job_count == 1:
+                    await self._check_store_heals()
+                else:
+                    self._started_names.add(plan.name)
+                    await self._run_plan(plan)
             except (ConfigurationError, OSError) as error:
                 self._error = self._error or error
                 self._launcher.stop_runs()
@@ -247,13 +267,10 @@ class _CampaignRunner:
 
     async def _run_plan(self, plan: RunPlan) -> None:
         campaign, directory = self._campaign, self._directory / plan.name
-        title, is_first = plan.name.replace("-", " "), plan.name == get_run_name(plan.seed)
+        title, is_first = _get_title(directory), plan.name == get_run_name(plan.seed)
         self._on_progress(f"{title}: running; its progress is in {get_log_path(directory)}")
         start_time = time.monotonic()
-        exit_code, error = await self._launcher.execute_run(directory, self._prepare_run(plan))
-        if not files.has_final_verdict(directory) and await self._has_left_fault(directory):
-            self._on_progress(f"{title}: ended early during a fault; resuming it to undo that")
-            exit_code, error = await self._launcher.execute_run(directory, ["--resume"])
+        exit_code, error = await self._execute_run(directory, self._prepare_run(plan))
         has_left_fault = await self._has_left_fault(directory)
         # After a verdict of another seed, the cause may be in this seed's draw.
         if exit_code == EXIT_USAGE_ERROR and not campaign.runs:
@@ -269,6 +286,7 @@ class _CampaignRunner:
             campaign.fault_coverage += verdict.fault_coverage if is_first else FaultCoverage()
             trials = self._record_trials(directory)
             self._gate = Gate([*self._gate.candidate.runs, trials], self._baseline)
+            campaign.suspect_run = plan.name if has_missed_heal(directory) else ""
         elif verdict and (verdict.verdict == "fail" or verdict.phase == "done"):
             outcome, reasons = verdict.verdict, summarize_reasons(verdict)
         elif self._launcher.is_stopping:
@@ -289,10 +307,7 @@ class _CampaignRunner:
         cause = [] if outcome == "pass" else reasons[:1]
         self._on_progress(": ".join([f"{title}: {outcome} after {run.seconds:.0f} s", *cause]))
         if has_left_fault:
-            raise ConfigurationError(
-                f"{title} could not undo a fault, which would hit the next runs; see "
-                f"{get_log_path(directory)}, remove the cause, and use --resume"
-            )
+            raise _create_left_fault_error(directory)
         self._failure_count = 0 if has_verdict else self._failure_count + is_first_attempt
         if self._failure_count >= _MAX_CONSECUTIVE_FAILURES:
             self._on_progress(f"stopping: {self._failure_count} runs in a row had no verdict")
@@ -305,6 +320,73 @@ class _CampaignRunner:
             exit_code, error = await self._launcher.clean_run(directory)
             if exit_code:
                 self._on_progress(f"warning: the files of {title} were not removed: {error}")
+
+    async def _execute_run(self, directory: Path, arguments: list[str]) -> CommandResult:
+        result = await self._launcher.execute_run(directory, arguments)
+        if files.has_final_verdict(directory) or not await self._has_left_fault(directory):
+            return result
+        title = _get_title(directory)
+        self._on_progress(f"{title}: ended early during a fault; resuming it to undo that")
+        return await self._launcher.execute_run(directory, ["--resume"])
+
+    async def _check_store_heals(self) -> None:
+        """Raise ConfigurationError if the next runs would inherit a defect of the suspect run."""
+        campaign = self._campaign
+        suspect = self._directory / campaign.suspect_run
+        ended = [self._directory / run.directory for run in campaign.all_runs if run.has_verdict]
+        if scenario := create_control_scenario(suspect, ended):
+            for _ in range(_CONTROL_RUN_COUNT):
+                if not (directory := await self._run_control(scenario)):
+                    return
+                if not has_missed_heal(directory):
+                    break
+            else:
+                trials = self._record_trials(suspect)
+                trials.has_broken_store = True
+                files.write_json(suspect / TRIALS_FILE, trials)
+                self._gate = Gate(list(map(self._record_trials, ended)), self._baseline)
+                raise ConfigurationError(
+                    f"after {_get_title(suspect)}, the store did not heal a single "
+                    f"{scenario.faults[0].action} in {_CONTROL_RUN_COUNT} control runs, although "
+                    f"it did before; see {directory}, repair the store, and use --resume"
+                )
+        campaign.suspect_run = ""
+        self._save_campaign()
+
+    async def _run_control(self, scenario: Scenario) -> Path | None:
+        """Return the directory of a control run with a verdict, or None if it was stopped."""
+        runs, start_time = self._campaign.control_runs, time.monotonic()
+        directory = self._directory / f"control-{len(runs) + 1}"
+        title, path = _get_title(directory), directory.with_suffix(".toml")
+        self._on_progress(f"{title}: checking that the store still heals")
+        path.write_text(format_scenario(scenario), "utf-8")
+        arguments = ["--resume"]
+        if not (directory / SPEC_FILE).exists():
+            shutil.rmtree(directory, ignore_errors=True)
+            arguments = [str(path), *(f"--bug={bug}" for bug in self._settings.bugs)]
+        _, error = await self._execute_run(directory, arguments)
+        if await self._has_left_fault(directory):
+            raise _create_left_fault_error(directory)
+        if not files.has_final_verdict(directory):
+            if self._launcher.is_stopping:
+                return None
+            raise ConfigurationError(
+                f"{title} ended early: {error}; remove the cause, and use --resume"
+            )
+        verdict = files.read_verdict(directory)
+        run = CampaignRun(
+            seed=scenario.seed,
+            directory=directory.name,
+            verdict=verdict.verdict,
+            reasons=summarize_reasons(verdict),
+            finding_count=verdict.finding_count,
+            seconds=time.monotonic() - start_time,
+        )
+        runs.append(run)
+        self._save_campaign()
+        if run.verdict != "fail" and not (self._settings.keep_files or self._launcher.is_stopping):
+            await self._launcher.clean_run(directory)
+        return None if self._launcher.is_stopping else directory
 
     def _record_heal_deadline(self, directory: Path, status: Verdict) -> None:
         """Delay the next run, whose timeline lacks the faults from which the store is healing."""
@@ -367,8 +449,9 @@ class _CampaignRunner:
         shortfalls = list_coverage_shortfalls(
             campaign.fault_coverage, self._limits.min_fault_coverage
         )
+        failed_controls = [run for run in campaign.control_runs if run.verdict == "fail"]
         campaign.verdict, campaign.reasons = combine_verdicts(
-            campaign.all_runs, campaign.is_finished, shortfalls
+            campaign.all_runs + failed_controls, campaign.is_finished, shortfalls
         )
         if self._error is not None:
             campaign.reasons.append(
@@ -389,4 +472,5 @@ class _CampaignRunner:
             elif outcome != "fail" and shortfalls:
                 outcome, reasons = "inconclusive", shortfalls + reasons
             campaign.gate, campaign.gate_reasons = outcome, reasons + notes
+        add_later_results(campaign, self._directory)
         files.write_json(self._directory / CAMPAIGN_FILE, campaign)

@@ -35,7 +35,8 @@ def add_later_results(campaign: Campaign, directory: Path) -> dict[str, Verdict]
     for name, status in statuses.items():
         if status.verdict == "fail" and name not in recorded:
             campaign.verdict = "fail"
-            campaign.reasons.insert(0, f"fail in {name}: {status.reasons[0]}")
+            others = (item for item in campaign.reasons if not item.startswith(f"fail in {name}: "))
+            campaign.reasons = [f"fail in {name}: {status.reasons[0]}", *others]
             if campaign.gate == "pass":
                 _revoke_gate(campaign, name)
     return statuses

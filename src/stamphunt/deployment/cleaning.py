@@ -111,7 +111,7 @@ def clean_campaign(
     directory: Path, cluster_file: Path | None, discard_history: bool, may_have_moved: bool
 ) -> list[CleanResult]:
     with files.lock_run_directory(directory):
-        runs = files.list_campaign_runs(directory)
+        runs = [*files.list_campaign_runs(directory), *files.list_control_runs(directory)]
         return [clean_run(item, cluster_file, discard_history, may_have_moved) for item in runs]
 
 

@@ -69,6 +69,8 @@ class Campaign(Struct, kw_only=True):
     settings: CampaignSettings
     runs: list[CampaignRun] = []  # the first run of each seed, in the order in which they ended
     repetitions: list[CampaignRun] = []  # the retries of seeds that proved too little
+    control_runs: list[CampaignRun] = []  # each asks whether the store still heals a simple fault
+    suspect_run: str = ""  # it missed a heal, and no control run has shown a heal since
     signatures: list[SignatureResult] | None = None  # None before a run ends, and in old files
     fault_coverage: FaultCoverage = field(default_factory=FaultCoverage)
 

@@ -37,6 +37,9 @@ _UNSETTLED_E_VALUE = 3.0  # of one family: the campaign adds runs
 _DOUBTFUL_SUPERIORITY = 0.85  # the gate does not pass, even if the runs are too few for a test
 _TOTALS_WEIGHT = 2 / 3  # of a family's e-value. Its metrics with a condition share the rest
 _MIN_COMPARED_FRACTION = 0.5
+# Ranks do not show how far one run is beyond all others. The gate does not pass with such a run.
+_OUTLIER_RATIO = 10.0  # to the baseline's highest rate
+_MIN_OUTLIER_COUNT = 100
 
 
 class Decision(NamedTuple):
@@ -144,6 +147,10 @@ class Gate:
         for seed, run in self._find_unjudged_runs().items():
             text = "; ".join([run.shortfall, *run.further_shortfalls])
             yield f"seed {seed} proves too little: {text}", self._is_shortfall_known(run)
+        for run in self.candidate.runs:
+            if run.has_broken_store:
+                text = f"seed {run.scenario.seed} left the store unable to heal"
+                yield text, any(item.has_broken_store for item in self.baseline.runs)
         for kind in sorted(self.candidate.truncated_kinds):
             text = f"a run has more {kind} than are kept in detail, so only their count is compared"
             yield text, kind in self.baseline.truncated_kinds
@@ -203,7 +210,20 @@ class Gate:
             for item in e_values.keys() & {FINDING_COUNT, TRIAL_COUNT}
         ):
             return Decision(status, reason, False)
+        if outlier := self._describe_outlier(family):
+            return Decision(status, outlier, False)
         return Decision("known", reason)
+
+    def _describe_outlier(self, family: SignatureFamily) -> str:
+        peak, known = self.candidate.peaks.get(family), self.baseline.peaks.get(family)
+        if not (peak and known) or peak.finding_count < _MIN_OUTLIER_COUNT:
+            return ""
+        if peak.rate <= _OUTLIER_RATIO * known.rate:
+            return ""
+        return (
+            f"{family.describe_family()} has {peak.finding_count:,} findings in seed {peak.seed}, "
+            f"against {known.finding_count:,} in the baseline's worst run"
+        )
 
     def _is_unprecedented(self, signature: Signature) -> bool:
         """Return whether the baseline lacks its family, or has it only 100 times less stale."""
@@ -227,6 +247,10 @@ class Gate:
         strongest = max(e_values, key=e_values.__getitem__, default=None)
         if strongest in (TRIAL_COUNT, *list_finding_metrics(signature)):
             return decision._replace(status="worse")
+        if self._describe_outlier(signature.family):
+            seed = self.candidate.peaks[signature.family].seed
+            if any(hit.seed == seed for hit in self.candidate.hits[signature]):
+                return decision._replace(status="worse")
         return Decision("known", "the change is in other signatures of its kind")
 
     def _decide_absent(

@@ -28,6 +28,14 @@ class TrialKey(NamedTuple):
     name: str
 
 
+class Peak(NamedTuple):
+    """The run with the most findings of a family per second of planned load."""
+
+    rate: float
+    finding_count: int
+    seed: int
+
+
 class CampaignMetrics:
     def __init__(self, runs: Sequence[RunTrials]) -> None:
         self.runs = runs
@@ -39,13 +47,19 @@ class CampaignMetrics:
         self.truncated_kinds = {kind for run in runs for kind in run.truncated_kinds}
         self._counts: defaultdict[SignatureFamily, defaultdict[Metric, Counter[int]]]
         self._counts = defaultdict(lambda: defaultdict(Counter))  # by seed
+        self.peaks: dict[SignatureFamily, Peak] = {}  # of all runs, also further ones of a seed
         counted: set[tuple[int, int]] = set()
         for run in runs:
             self.first_runs.setdefault(run.scenario.seed, run)
+            counts = _count_findings(run)
+            for (family, metric), count in counts.items():
+                if metric == FINDING_COUNT:
+                    peak = Peak(_compute_rate(count, run), count, run.scenario.seed)
+                    self.peaks[family] = max(peak, self.peaks.get(family, peak))
             if (key := (run.baseline_index, run.scenario.seed)) not in counted:
                 counted.add(key)
                 # What any baseline has is accepted, so a seed of several has its highest count.
-                for (family, metric), count in _count_findings(run).items():
+                for (family, metric), count in counts.items():
                     self._counts[family][metric] |= Counter({run.scenario.seed: count})
             for trial in run.trials:
                 for item in trial.findings:
@@ -71,7 +85,11 @@ class CampaignMetrics:
     def list_rates(self, family: SignatureFamily, metric: Metric) -> list[float]:
         """Return the counts per second of planned load."""
         pairs = zip(self.list_counts(family, metric), self.first_runs.values(), strict=True)
-        return [count / max(run.scenario.duration, 1.0) for count, run in pairs]
+        return [_compute_rate(count, run) for count, run in pairs]
+
+
+def _compute_rate(count: int, run: RunTrials) -> float:
+    return count / max(run.scenario.duration, 1.0)
 
 
 def _count_findings(run: RunTrials) -> Counter[tuple[SignatureFamily, Metric]]:

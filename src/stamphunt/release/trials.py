@@ -82,6 +82,7 @@ class RunTrials(Struct, kw_only=True):
     is_audited: bool = True  # False if the shortfall is more than a missed limit of `[verdict]`
     finding_counts: dict[FindingKind, int] = {}  # exact
     truncated_kinds: list[FindingKind] = []  # some of their findings were only counted
+    has_broken_store: bool = False  # afterwards, the store did not heal a simple fault any more
     baseline_index: int = 0  # among several `--baseline` campaigns; set when it is read as one
 
     @property

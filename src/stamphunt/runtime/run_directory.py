@@ -74,6 +74,11 @@ def list_campaign_runs(directory: Path) -> list[Path]:
     return sorted(path for path in paths if re.fullmatch(r"seed-\d+(-retry-\d+)?", path.name))
 
 
+def list_control_runs(directory: Path) -> list[Path]:
+    """Like `list_campaign_runs`, for the runs that test whether the store still heals."""
+    return sorted(path.parent for path in directory.glob(f"control-*/{SPEC_FILE}"))
+
+
 def list_failed_verifications(directory: Path) -> list[Path]:
     """Return the result directory of each `stamphunt verify` that failed, the oldest first."""
     paths = [*sorted(directory.glob(f"{VERIFY_DIRECTORY}-*")), directory / VERIFY_DIRECTORY]

@@ -1,0 +1,31 @@
+"""Finds out whether a run of a campaign has left the store unable to heal."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+from stamphunt.deployment.ownership import has_private_store
+from stamphunt.model.scenario import Scenario
+from stamphunt.release.control_run import (
+    list_unhealed_faults,
+    measure_healed_faults,
+    plan_control_run,
+)
+from stamphunt.report.finding_index import read_findings
+from stamphunt.runtime.run_directory import read_spec, read_verdict
+
+
+def has_missed_heal(directory: Path) -> bool:
+    """Return whether the run has such a finding, in a store that later runs use too."""
+    is_shared = not has_private_store(read_spec(directory))
+    return is_shared and bool(list_unhealed_faults(read_findings(directory)))
+
+
+def create_control_scenario(suspect: Path, run_directories: Iterable[Path]) -> Scenario | None:
+    """Aim at the server of the last missed heal in `suspect`, with a fault that has healed."""
+    healed_seconds: dict[str, float] = {}
+    for path in run_directories:
+        unhealed = list_unhealed_faults(read_findings(path))
+        healed_seconds |= measure_healed_faults(read_verdict(path).faults, unhealed)
+    spec, events = read_spec(suspect), list_unhealed_faults(read_findings(suspect))
+    indexes = [item.index for item in events if item.index in spec.list_victim_indexes("server")]
+    return plan_control_run(spec.scenario, indexes[-1], healed_seconds) if indexes else None
