@@ -17,9 +17,14 @@ integers. That is why other runs keep their small IDs. `run.json` has a new fiel
 probability of about N / 2^21: by calculation, 1 in 20,000 for 100 IDs, and 1% for 20,000. A store that keys its fences by the run
 ID too has no such risk.
 
-**No further fix.** While a session ID equals the writer ID, or is below 2^32, no function of the 63-bit run ID separates all runs.
+**No wider IDs.** While a session ID equals the writer ID, or is below 2^32, no function of the 63-bit run ID separates all runs.
 An offset from the clock wraps around after 2^22 IDs as well, and runs on different machines share no counter but the store. Wider
 IDs would break the plugins that use that bound to tell the load from the read-back, or derive stamps from the ID. That is a worse
-result than a rare `inconclusive`, which is never a wrong answer. `test_runs_with_different_ids_share_no_session_id` is expected to fail.
+result than a rare `inconclusive`, which is never a wrong answer.
+
+**The session key.** `Layout.get_session_key` joins the run ID and the session ID, and the adapter guide tells a plugin to fence by it.
+A further argument of `open_session` would break every plugin, and a subclass of `int` some of their encoders. A plugin that fences by the
+bare ID keeps the offset and its small risk. The expected failure demanded distinct 23-bit IDs for all runs, which no code can give.
+`test_runs_with_different_ids_share_no_session_key` replaces it, with the same two runs.
 
 **Test.** `test_second_run_reuses_no_session_id`. Its adapter now declares `confirms_fences`, as the tester's did.

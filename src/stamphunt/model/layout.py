@@ -64,5 +64,9 @@ class Layout(Struct, frozen=True):
         name = "probe" if file_index == self.file_count else f"f{file_index}"
         return f"{self.directory}/{name}"
 
+    def get_session_key(self, session_id: int) -> str:
+        """Return the run ID with the session ID, for a store whose fences outlast a run."""
+        return f"{self.run_id:016x}-{session_id:x}"
+
     def get_shard(self, address: Addresses) -> Addresses:
         return compute_shard(address, self.region_blocks, self.shard_count)
