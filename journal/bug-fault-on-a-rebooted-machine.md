@@ -11,7 +11,9 @@ in effect without a message, and the preflight check of the next run blamed the 
 If the hooks are missing, the node logs that every 5 s, and the fault stays recorded. The reference store needs no undo: the next run
 starts its own servers.
 
-**Limits.** A node knows only the announced run. If another run is announced before the machine returns, the fault stays until
-`finish`, `run --resume` or the user undoes it; `clean` reports it.
+**Other runs.** At first a node looked only at the announced run, so the fault stayed if another run was announced before the machine
+returned. It now searches its data directory before it starts any agent, and undoes the other runs' faults first. Until that
+succeeds, the machine takes no part in the announced run, which sees it as unreachable and so starts a heal window at its return.
+A run whose description is no longer in etcd is skipped.
 
 **Test.** `test_returning_machine_undoes_the_fault_of_a_stopped_run`.

@@ -80,10 +80,13 @@ class Announcer:
         return self._watched
 
     def read_spec(self, announcement: Announcement) -> RunSpec:
-        entry = self._retry_request(lambda: self._store.get(f"{announcement.run_id:016x}/spec"))
-        if entry is None:
+        if (spec := self.find_spec(announcement.run_id)) is None:
             raise ConfigurationError(f"run {announcement.run_id:016x} was deleted from etcd")
-        return msgpack.decode(entry.value, type=RunSpec)
+        return spec
+
+    def find_spec(self, run_id: int) -> RunSpec | None:
+        entry = self._retry_request(lambda: self._store.get(f"{run_id:016x}/spec"))
+        return msgpack.decode(entry.value, type=RunSpec) if entry else None
 
     def announce_run(self, spec: RunSpec, is_running: bool, is_verify: bool = False) -> None:
         run_id = spec.layout.run_id

@@ -64,6 +64,8 @@ def run_node(
     announcer = Announcer(cluster)
     announced: Announcement | None = None
     agent: BaseProcess | None = None
+    leftovers: list[MachineRun] = []
+    is_started = False  # whether `agent` is the response to `announced`
     # It outlasts the agents, so it also covers the time between a stop and `--resume`.
     outages, has_scripted_files = OutageCounter(), False
     outages.record_answer()  # an outage counts from here
@@ -77,20 +79,58 @@ def run_node(
                 if latest and (latest.is_running or has_scripted_files):
                     announcer.read_announcement()  # only a read proves contact with a quorum
                     outages.record_answer()
+                is_due = not is_started or latest != announced or _has_exited(agent)
+                leftovers = _list_leftover_runs(cluster, machine_name, announcer) if is_due else []
             except ConfigurationError as error:
                 logger.warning("%s", error)
-                latest = announced
-            if latest and (latest != announced or (agent is not None and not agent.is_alive())):
+                latest, is_due = announced, _has_exited(agent)
+            if is_due:
                 _stop_agent(agent)
-                announced, agent = (
-                    latest,
-                    _start_agent(cluster, machine_name, config, latest, spec, outages),
-                )
+                announced, is_started = latest, True
+                agent = None
+                run_id = latest.run_id if latest else None
+                is_request = latest is not None and (latest.cleaning_id or latest.fault_check_id)
+                others = [run for run in leftovers if run.spec.layout.run_id != run_id]
+                if others and not is_request:  # their faults would hit the announced run
+                    agent = _start_process(_undo_faults, others[0], config)
+                elif latest:
+                    agent = _start_agent(cluster, machine_name, config, latest, spec, outages)
             inputs = [sys.stdin] if stop_on_end_of_input else []
             if select.select(inputs, [], [], _POLL_INTERVAL_SECONDS)[0] and not os.read(0, 4096):
                 break
     finally:
         _stop_agent(agent)
+
+
+def _has_exited(agent: BaseProcess | None) -> bool:
+    return agent is not None and not agent.is_alive()
+
+
+def _list_leftover_runs(
+    cluster: Cluster, machine_name: str, announcer: Announcer
+) -> list[MachineRun]:
+    """Return the runs that have a fault in effect here. Raises ConfigurationError without etcd."""
+    runs = []
+    for directory in sorted(Path(cluster.data_directory).glob(f"stamphunt-{'[0-9a-f]' * 16}")):
+        run_id = int(directory.name.rpartition("-")[2], 16)
+        spec = _has_recorded_faults(directory / machine_name) and announcer.find_spec(run_id)
+        if spec and machine_name in spec.machine_names and not list_store_services(spec.scenario):
+            runs.append(_create_machine_run(cluster, machine_name, spec))
+    return runs
+
+
+def _create_machine_run(
+    cluster: Cluster, machine_name: str, spec: RunSpec, is_verify: bool = False
+) -> MachineRun:
+    return MachineRun(
+        spec=spec,
+        index=spec.machine_names.index(machine_name),
+        directory=Path(cluster.data_directory, spec.layout.directory, machine_name),
+        credentials=cluster.load_credentials(),
+        cluster=cluster,
+        is_verify=is_verify,
+        incarnation=_MACHINE_INCARNATION,
+    )
 
 
 def _start_agent(
@@ -103,15 +143,7 @@ def _start_agent(
 ) -> BaseProcess | None:
     if machine_name not in spec.machine_names:
         return None
-    run = MachineRun(
-        spec=spec,
-        index=spec.machine_names.index(machine_name),
-        directory=Path(cluster.data_directory, spec.layout.directory, machine_name),
-        credentials=cluster.load_credentials(),
-        cluster=cluster,
-        is_verify=announcement.is_verify,
-        incarnation=_MACHINE_INCARNATION,
-    )
+    run = _create_machine_run(cluster, machine_name, spec, announcement.is_verify)
     if announcement.cleaning_id or announcement.fault_check_id:
         _start_process(_clean_machine, run, cluster, not announcement.cleaning_id).join()
         return None
@@ -126,10 +158,14 @@ def _start_agent(
 
 def _needs_undo(run: MachineRun) -> bool:
     """Return whether a fault of the user's store is still in effect, as after a reboot."""
+    return not list_store_services(run.spec.scenario) and _has_recorded_faults(run.directory)
+
+
+def _has_recorded_faults(machine_directory: Path) -> bool:
     try:
-        return not list_store_services(run.spec.scenario) and has_unfinished_faults(run.directory)
+        return has_unfinished_faults(machine_directory)
     except (OSError, DecodeError) as error:
-        logger.error("cannot read the fault records in %s: %s", run.directory, error)
+        logger.error("cannot read the fault records in %s: %s", machine_directory, error)
         return False
 
 

@@ -4,6 +4,7 @@ Found by an independent tester (a model).
 """
 
 import subprocess
+import sys
 
 import pytest
 
@@ -14,8 +15,26 @@ from tests.support.runs import COMMAND, wait_until
 
 pytestmark = [pytest.mark.slow, requires_etcd]
 
+# As another run that ends, or that is also cleaned, while the machine is off.
+REPLACE_ANNOUNCEMENT = """
+import sys
+from pathlib import Path
+from msgspec import structs
+from stamphunt.deployment.announcement import Announcer
+from stamphunt.deployment.cluster_file import load_cluster
+from stamphunt.runtime.run_directory import read_spec
 
-def test_returning_machine_undoes_the_fault_of_a_stopped_run(tmp_path):
+announcer, spec = Announcer(load_cluster(Path(sys.argv[1]))), read_spec(Path(sys.argv[2]))
+spec = structs.replace(spec, layout=structs.replace(spec.layout, run_id=1))
+announcer.announce_run(spec, is_running=False)
+if sys.argv[3] == "none":
+    with announcer.announce_cleaning(spec, is_fault_check=False):
+        pass
+"""
+
+
+@pytest.mark.parametrize("announcement", ["same_run", "another_run", "none"])
+def test_returning_machine_undoes_the_fault_of_a_stopped_run(tmp_path, announcement):
     scenario, host_config = write_fault_files(tmp_path, "1h")
     index, fault_marker = MACHINE_INDEXES["server"][0], tmp_path / "down"
     log_path, machines = tmp_path / f"node-{index}.log", SupervisedMachines(tmp_path)
@@ -37,6 +56,10 @@ def test_returning_machine_undoes_the_fault_of_a_stopped_run(tmp_path):
                 run.terminate()
         assert fault_marker.exists()
         (tmp_path / "repaired").touch()
+        if announcement != "same_run":
+            arguments = machines.cluster_file, tmp_path / "run", announcement
+            command = [sys.executable, "-c", REPLACE_ANNOUNCEMENT, *arguments]
+            subprocess.run([*machines.hub_prefix, *command], check=True)
 
         machines.start_node(index)  # without its hooks, the fault must not count as undone
         wait_until(lambda: "cannot be carried out" in log_path.read_text())
