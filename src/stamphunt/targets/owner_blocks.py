@@ -44,8 +44,11 @@ async def exchange_token(target: Target, known: Container[int], new_token: int |
     """
     layout, sequences = target.context.spec.layout, itertools.count(1)
 
+    async def ignore_piece(_: object) -> None:
+        """Only a whole block can prove a token."""
+
     async def access_block(address: int, stamp: int | None) -> int | None:
-        batch = await call_block(session, layout, address, next(sequences), stamp)
+        batch = await call_block(session, layout, address, next(sequences), stamp, ignore_piece)
         is_ok = batch.statuses[0] == BlockStatus.OK
         return identify_bytes(layout, address, batch.buffer.tobytes()) if is_ok else None
 
