@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 
 import numpy as np
+import pytest
 from msgspec import structs
 
 from stamphunt.model.content import split_stamp
@@ -13,7 +14,7 @@ from stamphunt.model.placement import Placement
 from stamphunt.model.records import RecordKind
 from stamphunt.model.run import COORDINATOR
 from stamphunt.transport.network import Network
-from stamphunt.workload.messages import FaultState
+from stamphunt.workload.messages import FaultState, UnlocatedOutcomes
 from stamphunt.workload.server_table import ServerTable
 from stamphunt.workload.spool.layout import EVENT_DTYPE
 from stamphunt.workload.statistics import RelayStatistics
@@ -61,6 +62,24 @@ def test_fault_excuses_all_events_of_a_call_that_spans_two_replica_sets():
         failures = counts.failures_outside_faults
         assert {item.servers: item.counts.reads_failed for item in failures} == expected
         assert counts.outcomes_outside_faults.reads_failed == sum(expected.values())
+
+
+@pytest.mark.parametrize("excused_hosts", [[], [0]])
+def test_outcomes_without_locations_are_reported_with_a_failed_call(excused_hosts):
+    events = np.zeros(4, EVENT_DTYPE)
+    events["kind"] = [
+        RecordKind.WRITE_UNKNOWN,
+        *[RecordKind.READ_FAILED] * 2,
+        RecordKind.READ_RESULT,
+    ]
+    events["address"], events["operation"], events["count"] = [1, 6, 8, 20], [1, 2, 2, 3], 2
+    faults = FaultState(excuses_all_servers=True, lacks_locations=True, excused_hosts=excused_hosts)
+    statistics = RelayStatistics(0, 0.0)
+    statistics.set_faults(faults, ServerTable(PLACEMENT, 3), 0.0)
+    statistics.add_events(events, 1.0)
+    counts = OutcomeCounts(writes_failed=2, reads_failed=4, reads_served=2)
+    expected = None if excused_hosts else UnlocatedOutcomes(counts, [(6, 2), (8, 2)])
+    assert statistics.take_counts(0.0, False).unlocated == expected
 
 
 async def test_errors_during_a_fault_that_a_relay_did_not_hear_of_do_not_count(

@@ -13,6 +13,7 @@ from stamphunt.coordinator.components import Components
 from stamphunt.coordinator.load_recorder import count_bounds
 from stamphunt.coordinator.phases import PhaseMachine
 from stamphunt.coordinator.status import compute_counts
+from stamphunt.findings.failed_calls import compute_call_account
 from stamphunt.model.accounting import UncheckedReason
 from stamphunt.model.evidence import (
     AuditEvidence,
@@ -108,8 +109,13 @@ class EvidenceCollector:
             seconds=state.get_seconds_between("load", "drain", now),
             outcomes_outside_faults=statistics.outcomes_outside_faults,
             indirect_error_count=statistics.indirect_error_count,
+            healthy_call_count=statistics.healthy_call_count,
+            server_count=len(components.context.spec.server_names),
             bounds_during_faults=statistics.bounds_during_faults,
         )
+        if self._history and "drain" in state.phase_begin_seconds:
+            account = compute_call_account(self._history, load)
+            self.record_obligations(AccountName.FAILED_CALLS, account)
         unkillable = components.monitor.list_unkillable_processes()
         return RunEvidence(
             run_id=f"{components.context.spec.layout.run_id:016x}",

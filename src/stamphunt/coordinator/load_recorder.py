@@ -8,6 +8,7 @@ from msgspec import Struct, field, json, structs
 
 from stamphunt.coordinator.accounting import count_judged_blocks
 from stamphunt.coordinator.undisturbed_outcomes import ErrorCounter
+from stamphunt.coordinator.unlocated_errors import UnlocatedErrors
 from stamphunt.coordinator.watchdog import Watchdog
 from stamphunt.faults.timeline import Timeline
 from stamphunt.judge.client import ShardStatus
@@ -19,6 +20,7 @@ from stamphunt.model.output_files import SAMPLES_FILE
 from stamphunt.model.verdict import Sample
 from stamphunt.runtime.context import NodeContext
 from stamphunt.targets.extents import ExtentTarget
+from stamphunt.targets.placement_cache import get_placement_cache
 from stamphunt.targets.registry import load_adapter
 from stamphunt.workload.controller import LoadController
 from stamphunt.workload.messages import OverdueCalls
@@ -36,6 +38,7 @@ class LoadStatistics(Struct, kw_only=True):
     bounds_during_faults: BoundCounts = field(default_factory=BoundCounts)
     judged_during_faults: JudgedCounts = field(default_factory=JudgedCounts)
     indirect_error_count: int = 0
+    healthy_call_count: int = 0
     failed_write_addresses: list[int] = []  # of the latest ones, for the closing probes
     expired_calls: dict[int, OverdueCalls] = {}  # by writer; see `ExpiredCalls`
 
@@ -59,6 +62,7 @@ class LoadRecorder:
         self._errors = ErrorCounter(
             context.spec, timeline.health, issubclass(adapter, ExtentTarget)
         )
+        self._unlocated = UnlocatedErrors(context.spec, get_placement_cache(context), timeline)
         self._bounds_during_faults = BoundCounts()
         self._judged_during_faults = JudgedCounts()
         self._paused_seconds = 0.0
@@ -76,6 +80,7 @@ class LoadRecorder:
         """Sampling goes on while the metadata store is unavailable."""
         async with asyncio.TaskGroup() as group:
             group.create_task(self._take_samples(controller, is_loading))
+            group.create_task(self._unlocated.run(controller))
             while True:
                 await asyncio.sleep(_SAMPLE_INTERVAL_SECONDS)
                 await self.save_statistics(controller, is_final=False)
@@ -93,7 +98,11 @@ class LoadRecorder:
             outcomes_outside_faults=earlier.outcomes_outside_faults
             + self._errors.outside_faults.total,
             indirect_error_count=earlier.indirect_error_count
-            + self._errors.count_indirect_errors(),
+            + self._errors.count_indirect_errors()
+            + round(self._unlocated.error_count),
+            healthy_call_count=earlier.healthy_call_count
+            + self._errors.count_healthy_calls()
+            + round(self._unlocated.call_count),
             bounds_during_faults=earlier.bounds_during_faults + self._bounds_during_faults,
             judged_during_faults=earlier.judged_during_faults + self._judged_during_faults,
             failed_write_addresses=list(controller.failed_write_addresses)

@@ -169,10 +169,13 @@ class ErrorCounter:
         return seconds >= min(self._timeout, _MIN_FAILOVER_SECONDS)
 
     def count_indirect_errors(self) -> int:
+        return (self._select_sample() - self.outside_faults.total).failed_count
+
+    def count_healthy_calls(self) -> int:
+        return self._select_sample().call_count
+
+    def _select_sample(self) -> OutcomeCounts:
         sample, whole = self._outside_own_faults.total, self._including_stalls.total
-        min_count = _MIN_UNSTALLED_FRACTION * (whole.write_count + whole.read_count)
         is_repeated = len(self._long_stall_ids) == _REPEATED_STALL_COUNT
-        if is_repeated and sample.write_count + sample.read_count < min_count:
-            sample = whole
-        counts = sample - self.outside_faults.total
-        return counts.writes_failed + counts.reads_failed
+        is_small = sample.call_count < _MIN_UNSTALLED_FRACTION * whole.call_count
+        return whole if is_repeated and is_small else sample

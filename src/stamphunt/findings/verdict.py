@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from msgspec import structs
 
-from stamphunt.findings.error_limit import MIN_ERROR_SAMPLE_SIZE, compute_max_error_count
+from stamphunt.findings.failed_calls import list_call_shortfalls
 from stamphunt.findings.file_verdict import describe_tested_operations, list_file_shortfalls
 from stamphunt.model.accounting import UncheckedReason
 from stamphunt.model.evidence import (
@@ -173,7 +173,7 @@ def _list_fault_shortfalls(
 def _list_load_shortfalls(
     scenario: Scenario, history: HistoryEvidence, load: LoadEvidence
 ) -> Iterator[str]:
-    limits, outcomes, outside = scenario.verdict, history.outcomes, load.outcomes_outside_faults
+    limits, outcomes = scenario.verdict, history.outcomes
     load_outcomes = outcomes - history.probe_outcomes
     # Most of the intents that were lost with a client host were never issued.
     issued_count = load_outcomes.write_count - history.operations_without_outcome
@@ -187,34 +187,7 @@ def _list_load_shortfalls(
             f"only {issued_count:,} of {planned:,.0f} planned block writes were issued, "
             f"which is below verdict.min_load_fraction = {limits.min_load_fraction}"
         )
-    request_size = max(scenario.workload.write_blocks[1], scenario.workload.read_blocks[1])
-    for noun, failed_count, count, total_count in (
-        ("writes", outside.writes_failed, outside.write_count, issued_count),
-        ("reads", outside.reads_failed, outside.read_count, outcomes.read_count),
-    ):
-        if failed_count > compute_max_error_count(
-            limits.max_error_fraction, count, total_count, request_size
-        ):
-            yield (
-                f"{failed_count:,} of {count:,} block {noun} outside faults and heal windows "
-                "failed or timed out, which exceeds "
-                f"verdict.max_error_fraction = {limits.max_error_fraction}"
-            )
-    call_count = max(issued_count + outcomes.read_count, MIN_ERROR_SAMPLE_SIZE)
-    if load.indirect_error_count > limits.max_unchecked_fraction * call_count:
-        yield (
-            f"{load.indirect_error_count:,} block reads and writes on servers without a fault "
-            "failed or timed out during short stalls, repeated long ones, pauses of other mounts "
-            "or faults of other servers, which exceeds "
-            f"verdict.max_unchecked_fraction = {limits.max_unchecked_fraction}"
-        )
-    read_limit = scenario.audit.max_abandoned_read_fraction
-    if outcomes.reads_failed > read_limit * outcomes.read_count:
-        yield (
-            f"{outcomes.reads_failed:,} block reads failed or timed out and "
-            f"{outcomes.reads_served:,} were judged, which exceeds "
-            f"audit.max_abandoned_read_fraction = {read_limit}"
-        )
+    yield from list_call_shortfalls(scenario, history, load, issued_count)
 
 
 def _list_order_shortfalls(

@@ -47,6 +47,14 @@ class OutcomeCounts(_Counters, frozen=True, kw_only=True):
     def read_count(self) -> int:
         return self.reads_served + self.reads_failed
 
+    @property
+    def call_count(self) -> int:
+        return self.write_count + self.read_count
+
+    @property
+    def failed_count(self) -> int:
+        return self.writes_failed + self.reads_failed
+
 
 class BoundCounts(_Counters, frozen=True, kw_only=True):
     """Operations by the width of their time bounds."""
@@ -83,6 +91,8 @@ class LoadEvidence(Struct, kw_only=True):
     outcomes_outside_faults: OutcomeCounts = field(default_factory=OutcomeCounts)
     # Failed blocks on servers without a fault. See `ErrorCounter`.
     indirect_error_count: int = 0
+    healthy_call_count: int = 0  # all blocks on those servers, from client hosts without a fault
+    server_count: int = 0  # 0 in the evidence of earlier releases
     bounds_during_faults: BoundCounts = field(default_factory=BoundCounts)
 
 

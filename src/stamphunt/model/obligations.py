@@ -26,7 +26,8 @@ class UnobservedReason(StrEnum):
     HISTORY_LOST = "history_lost"  # the journal has lost records that the check needs
     CHECKER_ERROR = "checker_error"  # the check itself failed
     NOT_DUE = "not_due"  # the run ended before the deadline
-    FAULT_ON_PATH = "fault_on_path"  # a reply that is legal only because of a fault
+    FAULT_ON_PATH = "fault_on_path"  # a reply or an error that only a fault makes legal
+    FAULT_ELSEWHERE = "fault_elsewhere"  # a call failed during a stall, or another node's fault
 
 
 class AccountName(StrEnum):

@@ -39,6 +39,7 @@ from stamphunt.workload.messages import (
     Steering,
     SyncReply,
     SyncRequest,
+    UnlocatedOutcomes,
 )
 from stamphunt.workload.planner.fault_policy import FaultPolicy
 from stamphunt.workload.samples import SampleInterval
@@ -107,9 +108,11 @@ class LoadController:
         self._interval = SampleInterval()
         self._offered_until = time.monotonic()
         self._fault_block_writes: dict[str, int] = {}  # by event ID, until the event has the count
-        # Blocks whose replica set and host had neither a fault nor an open heal window.
+        # Blocks whose replica set and host had no fault, and had recovered from the last one.
         self.outcomes_outside_faults = OutcomeCounts()
         self.new_failures: list[FailedBlocks] = []  # among those; the reader removes them
+        # Other outcomes, with the servers that were excused then. The reader removes them too.
+        self.new_unlocated: list[tuple[UnlocatedOutcomes, list[int]]] = []
         self.failed_write_addresses: deque[int] = deque(maxlen=_MAX_FAILED_ADDRESS_COUNT)
         self.journal_wait_histogram = create_histogram()
         self.journal_wait_max_seconds = 0.0
@@ -333,6 +336,8 @@ class LoadController:
         elif host_index not in self._control.faults.excused_hosts:
             self.outcomes_outside_faults += counts.outcomes_outside_faults
             self.new_failures += counts.failures_outside_faults
+            if counts.unlocated and self._control.faults.lacks_locations:
+                self.new_unlocated.append((counts.unlocated, self._control.faults.excused_servers))
         self.failed_write_addresses += counts.failed_write_addresses
         wait_seconds = counts.longest_journal_wait_seconds
         self.journal_wait_max_seconds = max(self.journal_wait_max_seconds, wait_seconds)

@@ -59,9 +59,10 @@ class FaultSpan(Struct, frozen=True, array_like=True):
 class FaultState(Struct, frozen=True, kw_only=True):
     # By event ID: the faults under which a write that has no outcome yet may have been issued.
     intervals: dict[str, FaultSpan] = {}
-    # Where errors are expected, because of a fault or an open heal window.
+    # Where errors are expected, because of a fault or the recovery from it.
     excused_servers: list[int] = []
     excuses_all_servers: bool = False
+    lacks_locations: bool = False  # the only reason for that: the placement is a sample
     excused_hosts: list[int] = []
 
 
@@ -87,6 +88,13 @@ class FailedBlocks(Struct, frozen=True, array_like=True):
     counts: OutcomeCounts
 
 
+class UnlocatedOutcomes(Struct, frozen=True, array_like=True):
+    """One client host's outcomes during `FaultState.lacks_locations`."""
+
+    counts: OutcomeCounts = OutcomeCounts()
+    failed_ranges: list[Hint] = []  # of the last call that failed
+
+
 class LoadCounts(Struct, kw_only=True):
     """Totals over an interval. A histogram is a flat array of (bucket, count) pairs."""
 
@@ -103,6 +111,7 @@ class LoadCounts(Struct, kw_only=True):
     journal_waits: Int64Array
     fault_block_writes: dict[str, int]
     failed_write_addresses: list[int]  # the latest few
+    unlocated: UnlocatedOutcomes | None = None
 
 
 class OverdueCalls(Struct, frozen=True, array_like=True):

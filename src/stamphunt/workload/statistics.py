@@ -12,7 +12,13 @@ from stamphunt.model.placement import Placement, compute_extent
 from stamphunt.model.records import RecordKind
 from stamphunt.model.scenario import WorkloadSettings
 from stamphunt.runtime.jit import kernel, subroutine
-from stamphunt.workload.messages import FailedBlocks, FaultState, LoadCounts
+from stamphunt.workload.messages import (
+    FailedBlocks,
+    FaultState,
+    Hint,
+    LoadCounts,
+    UnlocatedOutcomes,
+)
 from stamphunt.workload.pacing import MAX_SCAN_INTERVAL_SECONDS
 from stamphunt.workload.requests import SECOND
 from stamphunt.workload.server_table import ServerTable
@@ -45,6 +51,16 @@ def add_packed_histogram(histogram: Int64Array, packed: Int64Array) -> None:
         histogram[packed[::2]] += packed[1::2]
 
 
+def _count_outcomes(kind_blocks: Int64Array) -> OutcomeCounts:
+    blocks = kind_blocks.tolist()
+    return OutcomeCounts(
+        writes_acknowledged=blocks[RecordKind.WRITE_ACKNOWLEDGED],
+        writes_failed=sum(blocks[kind] for kind in _WRITE_FAILURES),
+        reads_served=blocks[RecordKind.READ_RESULT],
+        reads_failed=sum(blocks[kind] for kind in _READ_FAILURES),
+    )
+
+
 class RelayStatistics:
     """The events that a restarted relay ships again are counted again. Times are in seconds."""
 
@@ -66,6 +82,8 @@ class RelayStatistics:
         self._counted_since = self._counted_until
         self._longest_wait_seconds = 0.0
         self._unexcused_blocks = np.zeros(_KIND_COUNT, np.int64)
+        self._unlocated_blocks = np.zeros(_KIND_COUNT, np.int64)
+        self._failed_ranges: list[Hint] = []
         self._failures: defaultdict[tuple[int, ...], OutcomeCounts] = defaultdict(OutcomeCounts)
         self._write_latencies = create_histogram()
         self._journal_waits = create_histogram()
@@ -78,6 +96,7 @@ class RelayStatistics:
         self._table = table
         self._is_excused = table.select_entries(faults.excused_servers)
         self._is_excused |= faults.excuses_all_servers or self._host_index in faults.excused_hosts
+        self._is_unlocated = faults.lacks_locations and self._host_index not in faults.excused_hosts
         self._fault_ids = list(faults.intervals)
         self._intervals = np.zeros(len(self._fault_ids), _INTERVAL_DTYPE)
         for index, item in enumerate(faults.intervals.values()):
@@ -135,6 +154,8 @@ class RelayStatistics:
             self._failed_write_addresses.append(failed_address)
         if self._unexcused_blocks[_FAILURES].sum() > failed_count:
             self._add_failures(events[np.isin(events["kind"], _FAILURES) & is_unexcused])
+        if self._is_unlocated:
+            self._add_unlocated_events(events[events["is_late"] == 0])
 
     def add_journal_wait(self, seconds: float) -> None:
         self._journal_waits[get_bucket(seconds)] += 1
@@ -144,7 +165,6 @@ class RelayStatistics:
         """Return the counts since the previous call."""
         self._collect_fault_writes()
         blocks = (self.kind_blocks - self._reported_kind_blocks).tolist()
-        unexcused = self._unexcused_blocks.tolist()
         self._reported_kind_blocks = self.kind_blocks.copy()
         counts = LoadCounts(
             seconds=self._counted_until - self._counted_since,
@@ -152,14 +172,7 @@ class RelayStatistics:
             unknown_blocks=blocks[RecordKind.WRITE_UNKNOWN],
             refused_blocks=blocks[RecordKind.WRITE_REFUSED],
             read_blocks=blocks[RecordKind.READ_RESULT],
-            outcomes_outside_faults=OutcomeCounts(
-                writes_acknowledged=unexcused[RecordKind.WRITE_ACKNOWLEDGED],
-                writes_failed=unexcused[RecordKind.WRITE_REFUSED]
-                + unexcused[RecordKind.WRITE_UNKNOWN],
-                reads_served=unexcused[RecordKind.READ_RESULT],
-                reads_failed=unexcused[RecordKind.READ_FAILED]
-                + unexcused[RecordKind.READ_ABANDONED],
-            ),
+            outcomes_outside_faults=_count_outcomes(self._unexcused_blocks),
             failures_outside_faults=[
                 FailedBlocks(self._host_index, *item) for item in self._failures.items()
             ],
@@ -170,8 +183,17 @@ class RelayStatistics:
             fault_block_writes=dict(self._fault_block_writes),
             failed_write_addresses=list(self._failed_write_addresses),
         )
+        if self._unlocated_blocks.any():
+            outcomes = _count_outcomes(self._unlocated_blocks)
+            counts.unlocated = UnlocatedOutcomes(outcomes, self._failed_ranges)
         self._start_interval()
         return counts
+
+    def _add_unlocated_events(self, events: EventArray) -> None:
+        np.add.at(self._unlocated_blocks, events["kind"], events["count"])
+        if len(failures := events[np.isin(events["kind"], _FAILURES)]):
+            call = failures[failures["operation"] == failures["operation"][-1]]
+            self._failed_ranges = call[["address", "count"]].tolist()
 
     def _add_failures(self, events: EventArray) -> None:
         calls: defaultdict[tuple[int, ...], list[int]] = defaultdict(list)

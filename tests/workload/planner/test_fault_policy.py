@@ -70,6 +70,39 @@ def test_errors_are_excused_until_those_of_the_heal_window_are_counted(seconds, 
     assert policy.compute_fault_state().excused_servers == expected
 
 
+def list_excuses(role, verification_seconds, times):
+    """A fault of node 4 with a heal window of 600 s ends at 0. Server 3 is never verified."""
+    spec = create_spec([], SPEC.scenario, server_count=6)
+    timeline, excuses = ScriptedTimeline(spec), []
+    timeline.get_time = lambda: timeline.skipped_seconds
+    policy = FaultPolicy(spec, PlacementIndex.from_table(PLACEMENT, spec.layout), timeline)
+    timeline.end_fault(timeline.begin_fault(4, role=role, heal_window=600.0))
+    for seconds in times:
+        timeline.skipped_seconds = seconds
+        for server in (0, 1, 2, 4, 5) if seconds >= verification_seconds else ():
+            timeline.health.mark_verified(server, verification_seconds)
+        state = policy.compute_fault_state()
+        is_all = state.excuses_all_servers
+        excuses.append("all" if is_all else state.excused_servers + state.excused_hosts)
+    return excuses
+
+
+@pytest.mark.parametrize(
+    ("role", "verification_seconds", "expected"),
+    [
+        ("server", 1, [[4], [], [], []]),
+        ("server", 200, [[4], [4], [], []]),
+        ("server", 1000, [[4], [4], [4], []]),
+        ("metadata", 1, ["all", [3], [3], []]),
+        ("client", 1000, [[4], [], [], []]),
+    ],
+)
+def test_excuse_ends_after_the_recovery_time_once_the_server_is_verified(
+    role, verification_seconds, expected
+):
+    assert list_excuses(role, verification_seconds, [60, 62, 600, 602]) == expected
+
+
 def test_any_server_may_be_the_one_that_an_extent_lacks():
     sets = [[0, 1, 2], [3, 5], [2, 3, 4, 5]]
     table = ServerTable(structs.replace(PLACEMENT, replica_sets=sets, table=np.arange(3)), 3)

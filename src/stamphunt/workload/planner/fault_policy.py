@@ -1,4 +1,8 @@
-"""What the faults mean for the load, by server: steering, and where errors are expected."""
+"""What the faults mean for the load, by server: steering, and where errors are expected.
+
+A fault excuses errors until its servers are verified, for at least a recovery time, and for at most
+its heal window. In a large cluster nearly every server is within some heal window.
+"""
 
 import heapq
 import math
@@ -12,6 +16,10 @@ from stamphunt.workload.pacing import MAX_SCAN_INTERVAL_SECONDS
 
 _MAX_FAILOVER_SECONDS = 5.0
 REPORT_DELAY_SECONDS = 1.5 * MAX_SCAN_INTERVAL_SECONDS  # until a relay has counted an outcome
+# For reconnections and elections after a fault: the longer of these two.
+_RECOVERY_TIMEOUT_COUNT = 6  # of operation_timeout
+_RECOVERY_WINDOW_FRACTION = 0.1  # of its heal window
+_VERIFICATION_POLL_SECONDS = 0.5
 _STORE_AND_CLIENT_ROLES = ("server", "metadata", "client")
 
 
@@ -46,7 +54,10 @@ class FaultPolicy:
     def compute_fault_state(self) -> FaultState:
         events, is_complete = self._list_recent_events(), self._placement.is_complete
         counted_since = self._faults.get_time() - self._operation_timeout - REPORT_DELAY_SECONDS
-        servers = collect_servers(events)
+        servers, has_metadata_fault = collect_servers(events), False
+        for event in (event for event in events if event.role == "metadata"):
+            has_metadata_fault |= self._faults.get_time() < self._compute_recovery_end(event)
+            servers.update(self._list_unverified_servers(event))
         moved_servers = self._list_moved_servers(counted_since, servers)
         if servers.isdisjoint(moved_servers) and all(item.action != "command" for item in events):
             moved_servers = []  # no extent has left or reached a faulty server
@@ -62,8 +73,8 @@ class FaultPolicy:
             },
             # A call that fails now may have been issued before its block moved off a faulty server.
             excused_servers=sorted(servers.union(moved_servers)) if servers else [],
-            excuses_all_servers=any(event.role == "metadata" for event in events)
-            or bool(servers and not is_complete),
+            excuses_all_servers=has_metadata_fault or bool(servers and not is_complete),
+            lacks_locations=bool(servers and self._placement.is_sample and not has_metadata_fault),
             excused_hosts=sorted({event.index for event in events if event.role == "client"}),
         )
 
@@ -74,9 +85,7 @@ class FaultPolicy:
         for event in (event for event in changes if event.role in _STORE_AND_CLIENT_ROLES):
             self._recent_events[event.id] = event
             if event.end_seconds is not None:
-                heapq.heappush(
-                    self._expiries, (event.end_seconds + _get_heal_window(event), event.id)
-                )
+                heapq.heappush(self._expiries, (event.end_seconds, event.id))
             if event.role == "metadata":
                 servers.update(range(self._server_count))
         for server in servers:
@@ -113,10 +122,34 @@ class FaultPolicy:
             self._stages[server] = RecoveryStage.DEGRADED, math.inf
 
     def _compute_expiry(self, event: FaultEvent) -> float:
-        """Return until when the fault can explain an error that a relay counts."""
+        """Return a time until which the fault can explain an error that a relay counts.
+
+        While that time is in the future, a later call may return a later one.
+        """
+        seconds = self._compute_recovery_end(event)
+        if self._list_unverified_servers(event):
+            seconds = max(seconds, self._faults.get_time() + _VERIFICATION_POLL_SECONDS)
+        return min(seconds, self._compute_report_deadline(event, _get_heal_window(event)))
+
+    def _compute_recovery_end(self, event: FaultEvent) -> float:
+        window = _get_heal_window(event)
+        seconds = max(
+            _RECOVERY_TIMEOUT_COUNT * self._operation_timeout, _RECOVERY_WINDOW_FRACTION * window
+        )
+        return self._compute_report_deadline(event, min(seconds, window))
+
+    def _compute_report_deadline(self, event: FaultEvent, seconds: float) -> float:
         servers = [event.index] if event.role == "server" else None
-        window = max(_get_heal_window(event), self._operation_timeout) + REPORT_DELAY_SECONDS
+        window = max(seconds, self._operation_timeout) + REPORT_DELAY_SECONDS
         return self._faults.health.compute_deadline(servers, _get_end(event), window)
+
+    def _list_unverified_servers(self, event: FaultEvent) -> list[int]:
+        """Return those of the fault's servers that may still be healing from it."""
+        servers = (
+            range(self._server_count) if event.role == "metadata" else collect_servers([event])
+        )
+        get_time = self._faults.health.get_verified_time
+        return [server for server in servers if get_time(server) < _get_end(event)]
 
 
 def _get_end(event: FaultEvent) -> float:
