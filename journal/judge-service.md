@@ -68,7 +68,25 @@ The first guess, that `malloc_trim` would be enough, was wrong. Free memory in t
 probably in the arenas of the shards' threads. Closed shards also stayed alive, because Python had not run
 one full collection. The last two changes were measured only together.
 
-In minutes 27 to 29, the judge without faults stood at 152 to 154. The cause of that step was not found.
+In minutes 27 to 29, the judge without faults stood at 152 to 154. The next section has a cause of such steps.
+
+## The step came from a second arena
+
+The soak was repeated for 36 minutes, with `/proc/PID/smaps` sampled every 3 s. The step recurred at minute 17. It lay in
+a 64 MiB-aligned region, a malloc arena that should not have existed: the limit was set by a task that ran only after the
+metrics server had started its thread. `malloc_trim` does not shrink the top of such an arena. The limit is now set
+before the event loop exists.
+
+The figures are the lowest sample of each minute for the judge without faults, in MiB. Each run was made once.
+
+| Version | 4,000 block writes/s, minutes 2 to 16 | Minutes 17 to 34 | Of that, the second arena | 16,000/s, minutes 2 to 34 |
+|---|---|---|---|---|
+| Before | 146 to 159, median 149 | 159 to 179, median 161 | 6, then 15 to 19 | 159 to 205 |
+| After | 129 to 144, median 133 | 131 to 148, median 135 | None | 149 to 209 |
+
+The machine was shared. The values of 141 and 148 in minutes 30 and 31 came at a load average of about 300, and minute 33
+was back at 135. At 16,000/s the noise exceeds a step. That the larger flushes of the operation index grew the arena
+fits the times, but was not shown.
 
 ## 1,024 shards on three nodes
 
