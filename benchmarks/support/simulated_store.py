@@ -10,7 +10,8 @@ import uvloop
 
 from stamphunt.audit.protocol import INSPECT_FILES, READ_CACHED
 from stamphunt.audit.scanner.scan import ScanService
-from stamphunt.audit.scope import NO_ADDRESSES, expand_ranges
+from stamphunt.audit.scope import NO_ADDRESSES
+from stamphunt.model.arrays import expand_ranges
 from stamphunt.model.placement import Placement
 from stamphunt.targets.placement_service import PlacementService
 from tests.support.nodes import create_context

@@ -14,6 +14,8 @@ from stamphunt.archive.saved_shard import SavedShard
 from stamphunt.journal.errors import HistoryLostError
 from stamphunt.judge.content_store import ContentStore, DamagedFileError
 from stamphunt.judge.events import EventLog
+from stamphunt.judge.heal.consumer import HealConsumer
+from stamphunt.judge.heal.reports import HealReport, build_report
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.ordering.ordered_judge import OrderedJudge
 from stamphunt.judge.ordering.stage import OrderingStage
@@ -30,6 +32,7 @@ class Replay(NamedTuple):
     events: EventLog
     evidence_gaps: list[str]  # the reasons why the shard's history is incomplete
     operation_count: int
+    heal_report: HealReport
 
 
 def replay_shards(
@@ -47,9 +50,12 @@ def replay_shards(
             lambda end_position: dataclasses.replace(get_reader(), end_position=end_position),
             _SLICE_SECONDS,
         )
+        heal = HealConsumer(judge)
         events = EventLog(ContentStore(shard_directory))
         evidence_gaps = asyncio.run(_apply_log(spec, saved, judge, events, cancellation))
-        return Replay(events, evidence_gaps, _count_operations(judge.counts))
+        return Replay(
+            events, evidence_gaps, _count_operations(judge.counts), build_report(heal.checker)
+        )
 
     with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), _MAX_THREADS)) as executor:
         try:

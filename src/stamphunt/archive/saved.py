@@ -19,6 +19,7 @@ from stamphunt.findings.pair_set import PairSet
 from stamphunt.findings.verdict import decide_verdict
 from stamphunt.findings.violations import build_finding
 from stamphunt.judge.events import EventLog
+from stamphunt.judge.heal.reports import sum_reports
 from stamphunt.judge.results import Note, Violation
 from stamphunt.model.check_result import CheckResult
 from stamphunt.model.errors import ConfigurationError
@@ -95,6 +96,8 @@ def check_saved_run(run_directory: Path, consistency: Consistency | None = None)
         consistency=consistency,
         finding_count=ledger.count,
         operation_count=operation_count,
+        obligations=evidence.obligations
+        | sum_reports([replay.heal_report for replay in replays], spec.continuation_index),
         findings=ledger.get_sorted_findings(),
     )
 

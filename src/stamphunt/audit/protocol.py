@@ -68,6 +68,7 @@ class CachedReadRequest(Struct, array_like=True):
     keys: list[str]  # of the extent of each range, if any has one
     extent_blocks: int
     max_seconds: float  # after which no further range is read
+    may_flush: bool = False  # an adapter without cached reads may read past the page cache
 
 
 class StoredCopy(Struct, frozen=True, array_like=True):

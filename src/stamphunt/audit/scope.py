@@ -8,7 +8,7 @@ from collections.abc import Iterator
 import numpy as np
 from msgspec import Struct
 
-from stamphunt.model.arrays import BoolArray, Int64Array
+from stamphunt.model.arrays import BoolArray, Int64Array, expand_ranges
 from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT, Layout
 from stamphunt.model.placement import ExtentGeometry, compute_extent
 
@@ -17,13 +17,6 @@ NO_ADDRESSES: Int64Array = np.zeros(0, np.int64)
 
 _RANGES_PER_STEP = 4096
 _MAX_LOOKUP_TABLE_SIZE = 1 << 16
-
-
-def expand_ranges(starts: Int64Array, counts: Int64Array) -> Int64Array:
-    """Concatenate `arange(starts[i], starts[i] + counts[i])` for all `i`."""
-    offsets = np.cumsum(counts) - counts
-    values: Int64Array = np.repeat(starts - offsets, counts) + np.arange(int(counts.sum()))
-    return values
 
 
 def merge_addresses(parts: list[Int64Array]) -> Int64Array:

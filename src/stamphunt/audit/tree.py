@@ -8,8 +8,8 @@ any range is a node, and the nodes of disjoint trees, such as the shards', add u
 import numpy as np
 from numba import njit
 
-from stamphunt.audit.scope import Ranges, expand_ranges
-from stamphunt.model.arrays import Int64Array
+from stamphunt.audit.scope import Ranges
+from stamphunt.model.arrays import Int64Array, expand_ranges
 from stamphunt.model.content import PREFILL_STAMP, ZEROS
 from stamphunt.model.layout import BLOCK_MASK, Layout
 from stamphunt.stamp.kernels import mix_word

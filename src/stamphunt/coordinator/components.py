@@ -3,6 +3,7 @@
 from stamphunt.audit.auditor import Auditor
 from stamphunt.audit.evidence.investigator import Investigator
 from stamphunt.coordinator.fault_log import FaultLogWriter
+from stamphunt.coordinator.heal_accounts import HealAccounts
 from stamphunt.coordinator.load_recorder import LoadRecorder
 from stamphunt.coordinator.monitor import MachineMonitor
 from stamphunt.coordinator.scripted_files import ScriptedFiles
@@ -34,6 +35,7 @@ class Components:
         timeline.on_refresh = self.monitor.refresh
         self.fault_log = FaultLogWriter(context, timeline, self.monitor.reports, journal)
         self.watchdog = Watchdog(context, history)
+        self.heal_accounts = HealAccounts(context, journal, history)
         self.injector = FaultInjector(context, timeline, history)
         self.reaper = WriterReaper(context, history, target, timeline)
         self.recorder = LoadRecorder(context, timeline, self.watchdog)

@@ -11,7 +11,7 @@ from stamphunt.coordinator.accounting import (
 )
 from stamphunt.coordinator.components import Components
 from stamphunt.coordinator.load_recorder import count_bounds
-from stamphunt.coordinator.phases import PhaseMachine
+from stamphunt.coordinator.phases import PhaseMachine, Step
 from stamphunt.coordinator.status import compute_counts
 from stamphunt.findings.failed_calls import compute_call_account
 from stamphunt.model.accounting import UncheckedReason
@@ -117,6 +117,9 @@ class EvidenceCollector:
             account = compute_call_account(self._history, load)
             self.record_obligations(AccountName.FAILED_CALLS, account)
         unkillable = components.monitor.list_unkillable_processes()
+        heal_accounts = components.heal_accounts.compute_accounts(
+            machine.step == Step.WRITE_VERDICT
+        )
         return RunEvidence(
             run_id=f"{components.context.spec.layout.run_id:016x}",
             command="verify" if machine.job == "verify" else "run",
@@ -131,7 +134,7 @@ class EvidenceCollector:
             probes=self._probes,
             audit=self._get_audit_evidence(),
             files=components.files.final_evidence,
-            obligations=self._obligations | components.files.get_obligations(),
+            obligations=heal_accounts | self._obligations | components.files.get_obligations(),
         )
 
     def build_fault_evidence(self) -> FaultEvidence | None:

@@ -33,6 +33,7 @@ from stamphunt.metadata.store import MetadataUnavailableError
 from stamphunt.model.accounting import UncheckedReason
 from stamphunt.model.evidence import FaultEvidence, RunEvidence
 from stamphunt.model.findings import Finding, FindingGroup
+from stamphunt.model.obligations import AccountName, ObligationAccount
 from stamphunt.model.output_files import (
     EVIDENCE_FILE,
     FAULTS_FILE,
@@ -238,6 +239,7 @@ class Publisher:
         if components.monitor.is_starting:
             reasons += components.monitor.describe_unreachable()[:3]
         effective_count = evidence.faults.effective_count if evidence.faults else 0
+        heals = evidence.obligations.get(AccountName.HEALS, ObligationAccount())
         timings = compute_timings(state, statistics, shards, audit, now)
         fraction, seconds_left = self._get_phase_progress(timings.load_seconds)
         open_events = components.timeline.get_open_events()
@@ -258,7 +260,7 @@ class Publisher:
             self._template,
             verdict=outcome,
             reasons=reasons,
-            counts=compute_counts(shards, audit, effective_count * self._evidence.can_pass()),
+            counts=compute_counts(shards, audit, heals.met),
             accounting=evidence.sum_accounting(),
             accounting_during_faults=evidence.sum_accounting(during_faults=True),
             obligations=evidence.obligations,

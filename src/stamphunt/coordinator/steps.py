@@ -117,6 +117,7 @@ class StepRunner:
                 placement = await components.target.get_placement()
                 self._load = LoadDriver(components, self._machine.state, placement)
             case Step.CONNECT_CLIENTS:
+                await components.heal_accounts.begin_period()
                 async with run_in_background(components.monitor.watch_startup()):
                     await self._load.wait_for_clients()
             case Step.LOAD:
@@ -150,6 +151,7 @@ class StepRunner:
                 if self._machine.job == "run":
                     await self._record_complete_audit()
             case Step.JUDGE | Step.JUDGE_PROBES:
+                await components.heal_accounts.end_period()
                 await components.files.judge_late_entries()
                 await self._judge_last_records()
                 if step == Step.JUDGE_PROBES or self._machine.job == "verify":
@@ -172,7 +174,8 @@ class StepRunner:
         components = self._components
         match activity:
             case Activity.WATCHDOG:
-                await components.watchdog.run()
+                async with run_in_background(components.heal_accounts.run()):
+                    await components.watchdog.run()
             case Activity.FAULTS_AND_FINDINGS:
                 positions = record_healed_positions(
                     self._context.spec.scenario, components.timeline, components.history

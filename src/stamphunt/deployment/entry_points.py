@@ -16,6 +16,7 @@ from stamphunt.archive.service import ArchiveService
 from stamphunt.audit.expected.service import serve_expected_trees
 from stamphunt.audit.files.copies import serve_file_copies
 from stamphunt.audit.files.worker import ScriptLogWorker
+from stamphunt.audit.observer.service import run_observers
 from stamphunt.audit.recheck.service import RecheckService
 from stamphunt.audit.scanner.readback import serve_readback
 from stamphunt.audit.scanner.replica import serve_scanner
@@ -38,6 +39,7 @@ from stamphunt.model.process_names import ProcessKind
 from stamphunt.runtime.allocator import limit_malloc_arenas
 from stamphunt.runtime.context import NodeContext, start_listening
 from stamphunt.runtime.disk import Disk
+from stamphunt.runtime.tasks import gather_results
 from stamphunt.targets.control import serve_replica_probe, serve_target_control
 from stamphunt.targets.registry import list_store_services, load_adapter
 from stamphunt.workload.client import run_client
@@ -141,7 +143,7 @@ async def _run_kind(run: MachineRun, process: Process, context: NodeContext, wri
             RecheckService(context, judges)
             ScriptLogWorker(context)
             ArchiveService(context)
-            await judges.run()
+            await gather_results([judges.run(), run_observers(context, judges)])
         case "relay":
             await run_relay(context)
         case "client":

@@ -93,6 +93,7 @@ class ShardFollower:
         self._pending_since: float | None = None  # commit time of the oldest unjudged record
         self._replayed_ranges: deque[ReplayedRange] = deque(maxlen=_MAX_REPLAYED_RANGES)
         self._replayed_at = 0.0
+        self._is_replaying = True
         self._judged_log_position = 0
         self.state: ShardState | None = None
         self.observer: RecordObserver | None = None
@@ -104,6 +105,11 @@ class ShardFollower:
     def lag_seconds(self) -> float:
         since = self._pending_since
         return 0.0 if since is None else time.monotonic() - since
+
+    @property
+    def has_caught_up(self) -> bool:
+        """Whether `state` has reached the end of the log at least once."""
+        return self.state is not None and not self._is_replaying
 
     async def run(self) -> None:
         delay = 0.05
@@ -211,7 +217,7 @@ class ShardFollower:
             raise await self._request_errors.get()
 
     async def _open_state(self, publication: Publication) -> ShardState:
-        self.committed_position = -1
+        self.committed_position, self._is_replaying = -1, True
         self._check_quota()
         self.store.directory.mkdir(parents=True, exist_ok=True)
         for path in self._directory.glob("work-*"):
@@ -225,7 +231,7 @@ class ShardFollower:
             files = [file for _, file in checkpoint.judge_files]
             files += [item.file for item in get_absorbable_files(checkpoint.index_files)]
             files += [item.file for item in checkpoint.event_files[-1:]]
-            files += [checkpoint.ordering_file] if checkpoint.ordering_file else []
+            files += filter(None, [checkpoint.ordering_file, checkpoint.heal_file])
             await self._replicator.fetch_files(publication, files, verify=True)
             files = [item.file for item in checkpoint.event_files]
             await self._replicator.fetch_files(publication, files, verify=False)
@@ -246,7 +252,6 @@ class ShardFollower:
 
     async def _apply_log(self, state: ShardState) -> None:
         """The lag of a replay is left to the client, which knows what another judge has judged."""
-        is_replaying = True
         self._replayed_ranges.clear()
         self._caught_up_at = time.monotonic()
         reading = asyncio.create_task(self._read_chunk(state.log_position, 0.0))
@@ -278,7 +283,7 @@ class ShardFollower:
                         state.ordered.partly_replayed_count = 0
                     if self.observer and (judged := state.ordered.last_records):
                         self.observer(chunk.records, judged, state.ordered.position)
-                    if not is_replaying:
+                    if not self._is_replaying:
                         state.lag_histogram[get_bucket(self.lag_seconds)] += len(chunk.records)
                     elif chunk.age_seconds:
                         self._replayed_at = time.monotonic()
@@ -290,7 +295,7 @@ class ShardFollower:
                         )
                 self._notify_waiters()
                 if not is_behind:
-                    is_replaying, self._caught_up_at = False, time.monotonic()
+                    self._is_replaying, self._caught_up_at = False, time.monotonic()
                     self._pending_since = None
                     if 0 < len(chunk.records) < _CHUNK_RECORDS:
                         await self._collect_records(state)

@@ -103,11 +103,13 @@ class Checkpoint(Struct, kw_only=True):
     index_files: list[RangeFile]
     lag_histogram: list[int]
     ordering_file: StoredFile | None = None  # None in format 1
+    heal_file: StoredFile | None = None  # None before format 3
 
     def get_files(self) -> list[StoredFile]:
         side_files = (item.file for item in (*self.event_files, *self.index_files))
-        files = [*(file for _, file in self.judge_files), *side_files, self.ordering_file]
-        return [file for file in dict.fromkeys(files) if file]
+        files = [*(file for _, file in self.judge_files), *side_files]
+        files += filter(None, [self.ordering_file, self.heal_file])
+        return list(dict.fromkeys(files))
 
 
 PING: Method[None, None] = Method("judge.ping", None, None)

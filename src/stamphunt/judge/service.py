@@ -20,6 +20,7 @@ from stamphunt.journal.client import JournalClient
 from stamphunt.judge import protocol
 from stamphunt.judge.events import count_page_events
 from stamphunt.judge.follower import RecordObserver, ShardFollower
+from stamphunt.judge.heal.reports import GET_HEAL_REPORT, HealReport, build_report
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.memory import release_unused_memory
 from stamphunt.judge.operation_index.operations import OperationFinder
@@ -33,6 +34,7 @@ from stamphunt.judge.protocol import (
 )
 from stamphunt.judge.results import BlockStates, LastRead, Note
 from stamphunt.judge.scheduler import QueryScheduler
+from stamphunt.judge.shard_state import ShardState
 from stamphunt.judge.sorted_runs import NO_KEY
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.explanation import BlockExplanation
@@ -41,6 +43,7 @@ from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.method import RemoteError
 
 _IDLE_SECONDS = 60.0  # after which a shard of another node is no longer followed
+_SERVING_SECONDS = 3.0  # after a request for a shard of another node
 _CATCH_UP_SECONDS = 20.0  # after which `explain` gets the state at an earlier position
 _MAX_STAGE_WAIT_SECONDS = 1.0
 _MAX_READ_BYTES = 16 << 20
@@ -52,7 +55,7 @@ class JudgeService:
         """Register the handlers. They answer once `run` is running."""
         self._context = context
         self._layout = context.spec.layout
-        self._journal = JournalClient(context)
+        self.journal = JournalClient(context)
         self._blobs = BlobStore(context)
         self._scheduler = QueryScheduler()
         self._clock = ReferenceClock(context, create_machine_clock(context, "checker"))
@@ -69,6 +72,7 @@ class JudgeService:
         register(protocol.GET_OPERATIONS, lambda request, _: self._get_operations(*request))
         register(protocol.GET_WRITES_SINCE, lambda request, _: self._get_writes_since(*request))
         register(protocol.EXPLAIN_BLOCK, lambda request, _: self._explain_block(*request))
+        register(GET_HEAL_REPORT, lambda request, _: self._get_heal_report(*request))
         register(protocol.GET_EVENTS, lambda request, _: self._get_events(request))
         register(protocol.EXPORT_CHECKPOINT, lambda request, _: self._export_checkpoint(*request))
         register(protocol.READ_FILE, lambda request, _: self._read_file(*request))
@@ -107,7 +111,7 @@ class JudgeService:
         finally:
             for task in self._tasks.values():
                 task.cancel()
-            self._journal.close()
+            self.journal.close()
 
     async def get_judge(self, shard: int, min_position: int = 0) -> Judge:
         """Return the shard's judge, at `min_position` or later. Use it before the next `await`.
@@ -127,6 +131,17 @@ class JudgeService:
         await follower.wait_until(lambda: not ordered.is_ordering, _MAX_STAGE_WAIT_SECONDS)
         return None if ordered.is_ordering else ordered.stage
 
+    def list_served_states(self) -> list[tuple[int, ShardState]]:
+        """Return the current states of this node's shards, and of those that clients ask it for."""
+        node_count, now = self._context.spec.scenario.checker.node_count, time.monotonic()
+        return [
+            (shard, follower.state)
+            for shard, follower in self._followers.items()
+            if follower.state and follower.has_caught_up
+            if shard % node_count == self._context.index
+            or now < follower.used_at + _SERVING_SECONDS
+        ]
+
     def set_observer(self, shard: int, observer: RecordObserver) -> None:
         """It lasts for as long as this process follows `shard`."""
         self._get_follower(shard).observer = observer
@@ -136,7 +151,7 @@ class JudgeService:
             raise RemoteError(f"{shard=} is not below shard_count={self._layout.shard_count}")
         if shard not in self._followers:
             follower = ShardFollower(
-                self._context, self._journal, self._blobs, self._scheduler, shard
+                self._context, self.journal, self._blobs, self._scheduler, shard
             )
             self._followers[shard] = follower
             self._tasks[shard] = asyncio.create_task(follower.run())
@@ -150,6 +165,10 @@ class JudgeService:
         state = await follower.get_state(min_position)
         follower.check_journal_contact()
         return follower.get_status(state)
+
+    async def _get_heal_report(self, shard: int, min_position: int, first_index: int) -> HealReport:
+        state = await self._get_follower(shard).get_state(min_position)
+        return build_report(state.heal.checker, first_index)
 
     async def _get_block_states(
         self, shard: int, min_position: int, addresses: Int64Array

@@ -12,6 +12,7 @@ import numpy as np
 
 from stamphunt.judge.content_store import ContentStore
 from stamphunt.judge.events import EventLog
+from stamphunt.judge.heal.consumer import HealConsumer
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.operation_index.index import OperationIndex
 from stamphunt.judge.operation_index.log_reader import LogReader
@@ -100,6 +101,8 @@ class ShardState:
             self.lag_histogram = create_histogram()
         self.judge.set_merge_executor(self._merge_thread)
         self.ordered = OrderedJudge(self.judge, stage, self.create_reader, _SLICE_SECONDS)
+        heal_file = checkpoint.heal_file if checkpoint else None
+        self.heal = HealConsumer(self.ordered, store.read_bytes(heal_file) if heal_file else None)
 
     @property
     def log_position(self) -> int:
@@ -153,6 +156,7 @@ class ShardState:
             async with self._apply_lock:
                 paths = self.judge.write_checkpoint()
                 ordering_data = self.ordered.stage.encode_checkpoint()
+                heal_data = self.heal.encode_checkpoint()
                 checkpoint = Checkpoint(
                     run_id=self._run_id,
                     shard=self._shard,
@@ -168,6 +172,7 @@ class ShardState:
             for _, future in indexing:
                 future.result()  # an index that failed to take records must not be saved
             checkpoint.ordering_file = await asyncio.to_thread(self._store.add_bytes, ordering_data)
+            checkpoint.heal_file = await asyncio.to_thread(self._store.add_bytes, heal_data)
             for path in paths:
                 file = self._judge_files.get(path.name)
                 file = file or await asyncio.to_thread(self._store.add_link, path)

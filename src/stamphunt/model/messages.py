@@ -28,6 +28,8 @@ class MessageType(IntEnum):
     """The values are stored. Each names the type of the payload."""
 
     FAULT_UPDATE = 1  # `fault_log.FaultUpdate`
+    OBSERVATION_PERIOD = 2  # these two are in `judge.heal.records`
+    OBSERVATION = 3
 
 
 class Message(NamedTuple):

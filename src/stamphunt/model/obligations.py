@@ -23,6 +23,8 @@ class UnobservedReason(StrEnum):
     MOVED = "moved"  # the location changed during the reads
     UNKNOWN_LOCATION = "unknown_location"  # the placement query failed
     STALLED = "stalled"  # stalls more than doubled the deadline
+    FAULT_ON_OTHER_SERVER = "fault_on_other_server"  # a missing copy may have been waiting for it
+    LIMIT = "limit"  # too many obligations were open
     HISTORY_LOST = "history_lost"  # the journal has lost records that the check needs
     CHECKER_ERROR = "checker_error"  # the check itself failed
     NOT_DUE = "not_due"  # the run ended before the deadline

@@ -42,7 +42,7 @@ class Counts(Struct, kw_only=True):
     file_errors_excused: int = 0  # a part of `file_steps_failed`
     file_observations_judged: int = 0
     file_scripts_audited: int = 0
-    faults_healed: int = 0  # server faults that missed writes, and whose replicas then matched
+    faults_healed: int = 0  # `met` of the account `heals`
 
 
 class Timings(Struct, kw_only=True):

@@ -6,6 +6,7 @@ from stamphunt.model.accounting import Accounting, describe_reasons
 from stamphunt.model.fault_coverage import FaultCoverage
 from stamphunt.model.fault_event import STALL_ACTION
 from stamphunt.model.findings import FindingGroup, FindingKind
+from stamphunt.model.obligations import AccountName, ObligationAccount, Obligations
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.model.units import format_duration
 from stamphunt.model.verdict import Counts, Verdict
@@ -154,6 +155,29 @@ def describe_unchecked(accounting: Accounting) -> str:
     )
 
 
+def describe_account(account: ObligationAccount, met: str, violated: str) -> str:
+    """`met` and `violated` name those results."""
+    parts = [f"{account.met:,} {met}"]
+    parts += [f"{account.violated:,} {violated}"] * bool(account.violated)
+    if account.unobserved:
+        parts.append(f"{account.unobserved_count:,} unobserved ({account.describe_unobserved()})")
+    return ", ".join(parts)
+
+
+def describe_heals(verdict: Verdict) -> str:
+    if account := verdict.obligations.get(AccountName.HEALS):
+        return describe_account(account, "healed", "not healed in time")
+    return "no heal observed"
+
+
+def describe_heal_accounts(obligations: Obligations) -> str:
+    return "; ".join(
+        f"{name.replace('_', ' ')}: {describe_account(account, 'met', 'violated')}"
+        for name in (AccountName.SAMPLED_WRITES, AccountName.MISSING_COPIES)
+        if (account := obligations.get(name)) and account.due_count
+    )
+
+
 def describe_verdict(verdict: Verdict) -> list[str]:
     counts, coverage = verdict.counts, verdict.coverage
     waived = f", {verdict.waived_finding_count:,} waived" if verdict.waived_finding_count else ""
@@ -174,8 +198,9 @@ def describe_verdict(verdict: Verdict) -> list[str]:
         "writes were checked before an overwrite",
         "Unchecked": describe_unchecked(verdict.accounting),
         "Exemptions": describe_reasons(verdict.exemptions),
+        "Deadlines": describe_heal_accounts(verdict.obligations),
         "Faults": f"{fault_count:,} recorded, {coverage.faults_with_effect:,} hit servers "
-        f"under writes, {counts.faults_healed:,} healed; "
+        f"under writes, {describe_heals(verdict)}; "
         f"heal window {format_duration(verdict.heal_window_seconds)}",
         "Run": f"{verdict.run_id}, seed {verdict.seed}, {format_duration(verdict.seconds)}",
     }

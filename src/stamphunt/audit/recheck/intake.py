@@ -7,9 +7,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from stamphunt.audit.scope import expand_ranges, merge_addresses
+from stamphunt.audit.scope import merge_addresses
 from stamphunt.judge.ordering.sorting import OrderedRecords
-from stamphunt.model.arrays import BoolArray, Int64Array, RecordArray
+from stamphunt.model.arrays import BoolArray, Int64Array, RecordArray, expand_ranges
 from stamphunt.model.layout import FILE_SHIFT, Layout
 from stamphunt.model.placement_index import PlacementIndex
 from stamphunt.model.records import RECORD_DTYPE, RecordKind

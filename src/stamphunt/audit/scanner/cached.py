@@ -1,8 +1,10 @@
-"""A scanner's reads for the recheck queue, which go through the page cache.
+"""A scanner's reads of single blocks during the load, which go through the page cache.
 
 A direct read would write dirty pages back first, and so hide a store's missing fsync.
 """
 
+import contextlib
+import mmap
 import time
 
 import numpy as np
@@ -12,8 +14,8 @@ from stamphunt.model.arrays import Int64Array
 from stamphunt.model.content import MISSING, UNREADABLE
 from stamphunt.model.layout import Layout, split_address
 from stamphunt.stamp.kernels import identify_range
-from stamphunt.targets.extents import read_cached_copy
-from stamphunt.targets.protocol import ReplicaReader, ReplicaUnavailableError
+from stamphunt.targets.extents import has_cached_reads, open_copy, read_cached_copy
+from stamphunt.targets.protocol import PAGE_SIZE, ReplicaReader, ReplicaUnavailableError
 
 
 def read_cached_blocks(
@@ -30,7 +32,8 @@ def read_cached_blocks(
         file_index, block = split_address(address)
         offset = (block % request.extent_blocks if key else block) * size
         try:
-            data = _read_bytes(reader, layout.get_path(file_index), key, offset, count * size)
+            path = layout.get_path(file_index)
+            data = _read_bytes(reader, path, key, offset, count * size, request.may_flush)
         except (OSError, ReplicaUnavailableError):
             contents[start:end] = UNREADABLE
         else:
@@ -41,10 +44,20 @@ def read_cached_blocks(
     return contents[:end]
 
 
-def _read_bytes(reader: ReplicaReader, path: str, key: str, offset: int, length: int) -> bytes:
+def _read_bytes(
+    reader: ReplicaReader, path: str, key: str, offset: int, length: int, may_flush: bool
+) -> bytes:
     """The copy of an extent with a `key` may be absent or short where it holds only zeros."""
+    read = _read_direct if may_flush and not has_cached_reads(reader, key) else read_cached_copy
     try:
-        data = read_cached_copy(reader, path, key, offset, length)
+        data = read(reader, path, key, offset, length)
     except (FileNotFoundError, NotADirectoryError):
         data = b""
     return data.ljust(length, b"\0") if key else data
+
+
+def _read_direct(reader: ReplicaReader, path: str, key: str, offset: int, length: int) -> bytes:
+    start = offset % PAGE_SIZE
+    buffer = np.frombuffer(mmap.mmap(-1, start + length + -(start + length) % PAGE_SIZE), np.uint8)
+    with contextlib.closing(open_copy(reader, path, key)) as file:
+        return buffer[: file.read_into(offset - start, buffer)][start : start + length].tobytes()

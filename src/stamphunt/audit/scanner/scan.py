@@ -17,10 +17,10 @@ from stamphunt.audit.protocol import (
     ScanStatus,
     TreeRequest,
 )
-from stamphunt.audit.scope import ADDRESS_LIMIT, NO_ADDRESSES, Chunk, Ranges, expand_ranges
+from stamphunt.audit.scope import ADDRESS_LIMIT, NO_ADDRESSES, Chunk, Ranges
 from stamphunt.audit.slots import SlotTable, serve_trees
 from stamphunt.audit.tree import HashTree, get_baseline
-from stamphunt.model.arrays import ByteArray, Int64Array
+from stamphunt.model.arrays import ByteArray, Int64Array, expand_ranges
 from stamphunt.model.content import MISSING, PREFILL_STAMP, ZEROS
 from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT, Layout
 from stamphunt.runtime.context import NodeContext

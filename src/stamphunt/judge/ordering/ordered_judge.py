@@ -59,6 +59,8 @@ class OrderedJudge:
         self.is_on_slow_path = False
         self.partly_replayed_count = 0  # of late outcomes; the caller resets it
         self.last_records: OrderedRecords | None = None  # of the last `apply_records`
+        # They get the operations before each message, in slices of any size.
+        self.record_consumers: list[Callable[[OrderedRecords], None]] = []
         self.message_consumers: list[MessageConsumer] = []
         self._snapshot: _StageSnapshot | None = None  # while a thread changes the stage
         self._create_reader = create_reader
@@ -137,6 +139,8 @@ class OrderedJudge:
         for event in events:
             if not isinstance(event, Note):
                 slow_path.annotate_violation(event, ordered)
+        for consume in self.record_consumers:
+            consume(ordered)
         is_slow = time.monotonic() - started_at > self._slice_seconds
         size = self._slice_blocks // 2 if is_slow else self._slice_blocks * 5 // 4
         self._slice_blocks = min(max(size, _MIN_SLICE_BLOCKS), self._max_slice_blocks)

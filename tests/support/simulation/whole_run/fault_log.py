@@ -41,8 +41,8 @@ def list_fault_updates(saved_shard):
 class FaultLogChecker:
     def __init__(self, loop):
         self._loop = loop
-        self._faults = {}  # by the ID of their interval
-        self._stalls = {}  # by their begin
+        self.faults = {}  # by the ID of their interval
+        self.stalls = {}  # by their begin
         self._last_time = math.inf  # of the faults that the log must have
         self.max_end_error = 0.0  # by which a fault's latest end exceeds its true end
         create_successor, add_stall = reference.create_successor, StallMonitor._add_stall
@@ -54,17 +54,17 @@ class FaultLogChecker:
 
         def add_and_record(monitor, begin_time, end_time):
             if begin_time < end_time:  # it comes again with a later end while it lasts
-                self._stalls[begin_time] = TrueFault([0], begin_time, end_time)
+                self.stalls[begin_time] = TrueFault([0], begin_time, end_time)
             add_stall(monitor, begin_time, end_time)
 
         reference.create_successor, StallMonitor._add_stall = create_and_record, add_and_record
 
     def begin_fault(self, order):
         servers = [order.index] if order.settings.role == "server" else []
-        self._faults.setdefault(f"0/{order.id}", TrueFault(servers, self._loop.time()))
+        self.faults.setdefault(f"0/{order.id}", TrueFault(servers, self._loop.time()))
 
     def end_fault(self, order):
-        if fault := self._faults.get(f"0/{order.id}"):
+        if fault := self.faults.get(f"0/{order.id}"):
             fault.end_time = min(fault.end_time, self._loop.time())
 
     def end_run(self):
@@ -77,11 +77,11 @@ class FaultLogChecker:
                 errors += [f"shard {saved.shard}: {item}" for item in self._check_updates(updates)]
         return errors
 
-    def _get_seconds(self, reference_time):
+    def get_seconds(self, reference_time):
         return (reference_time - self._offset) / 1e9
 
     def _get_bounds(self, bounds):
-        return self._get_seconds(bounds.earliest.time), self._get_seconds(bounds.latest.time)
+        return self.get_seconds(bounds.earliest.time), self.get_seconds(bounds.latest.time)
 
     def _check_updates(self, updates):
         table, intervals, spans = FaultTable(), {}, {}
@@ -91,8 +91,8 @@ class FaultLogChecker:
                 if item.action == "stall" or (item.action, item.role) == ("crash", "server"):
                     end_time = self._get_bounds(item.end)[1] if item.end else math.inf
                     spans[item.id] = self._get_bounds(item.begin)[0], end_time
-            for fault_id, fault in self._faults.items():
-                watermark = self._get_seconds(table.get_watermark(fault.servers))
+            for fault_id, fault in self.faults.items():
+                watermark = self.get_seconds(table.get_watermark(fault.servers))
                 interval = intervals.get(fault_id)
                 if fault.begin_time < watermark and not interval:
                     yield f"the watermark {watermark} has passed the begin of {fault}"
@@ -100,13 +100,13 @@ class FaultLogChecker:
                 is_crashed = any(end == math.inf for _, end in spans.values())
                 if has_ended and not (interval and interval.end) and not is_crashed:
                     yield f"the watermark {watermark} has passed the end of {fault}"
-            yield from self._check_stalls(spans, self._get_seconds(table.get_watermark([0])))
-        for fault_id, fault in self._faults.items():
+            yield from self._check_stalls(spans, self.get_seconds(table.get_watermark([0])))
+        for fault_id, fault in self.faults.items():
             if fault.begin_time < self._last_time:
                 yield from self._check_fault(fault, intervals.get(fault_id))
 
     def _check_stalls(self, spans, watermark):
-        for stall in self._stalls.values():
+        for stall in self.stalls.values():
             time = stall.begin_time
             for begin, end in sorted(spans.values()):
                 time = max(time, end) if begin <= time else time

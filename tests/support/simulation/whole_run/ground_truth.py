@@ -154,6 +154,9 @@ class GroundTruth:
                     self._damaged_groups.remove(group)
                     self._accessed_breaches += self._list_stored_breaches(group)
 
+    def list_block_writes(self, path, block):
+        return [call for call, _ in self._block_writes[path, block]]
+
     def list_past_trees(self, group):
         return [*(tree for _, tree in self._past_trees[group]), group.expected]
 

@@ -3,6 +3,7 @@
 import re
 from typing import NamedTuple
 
+from stamphunt.judge.heal.reports import HEAL_ACCOUNTS
 from tests.support.simulation.whole_run.cases import GLOBAL_ACTIONS, SERVER_NAMES, SPARE_SERVER
 from tests.support.simulation.whole_run.pool import run_cases
 
@@ -52,14 +53,35 @@ def remove_additions(case):
 
 
 def find_violation(result):
-    """Return the first violation of the properties 1, 2, 4 and 5, or an empty text."""
+    """Return the first violation of the properties 1, 2 and 4 to 6, or an empty text."""
     if result.report.outcome == "error":
         return "the run has no verdict"
     if any("internal error" in reason for reason in result.stop_reasons):
         return "a command ended with an internal error"
     if result.fault_log_errors:
         return f"5: the log misstates a fault: {result.fault_log_errors[0]}"
-    return _check_correct_store(result) or _check_breaches(result) or _check_follow_ups(result)
+    checks = _check_correct_store, _check_breaches, _check_follow_ups, _check_heal_rule
+    return next(filter(None, (check(result) for check in checks)), "")
+
+
+def _check_heal_rule(result):
+    accounts, case = select_heal_accounts(result.report), result.case
+    if result.heals.errors:
+        return f"6: {result.heals.errors[0]}"
+    if any(item["violated"] for item in accounts.values()) and not result.damage_count:
+        return "6: a correct store violated an obligation"
+    if (check := result.follow_ups.get("check")) and select_heal_accounts(check) != accounts:
+        return "6: check has other accounts than the run"
+    has_checker_fault = any(fault["role"] != "server" for fault in case.planned_faults)
+    if has_checker_fault or case.list_unplanned_faults() or result.heals.has_moved:
+        return ""
+    if reasons := [reason for item in accounts.values() for reason in item["unobserved"]]:
+        return f"6: an obligation is unobserved ({reasons[0]}) without a fault of the checker"
+    return "6: the heal rule missed a breach" if result.heals.list_missed_breaches() else ""
+
+
+def select_heal_accounts(report):
+    return {name: item for name, item in report.obligations.items() if name in HEAL_ACCOUNTS}
 
 
 def _check_correct_store(result):

@@ -26,6 +26,7 @@ from tests.support.simulation.whole_run.cases import Case
 from tests.support.simulation.whole_run.defects import DefectInjector
 from tests.support.simulation.whole_run.fault_log import FaultLogChecker
 from tests.support.simulation.whole_run.ground_truth import GroundTruth
+from tests.support.simulation.whole_run.heal_truth import HealComparison, HealTruth
 from tests.support.simulation.whole_run.injection import UnplannedFaults
 from tests.support.simulation.whole_run.machine import SimulatedMachine
 from tests.support.simulation.whole_run.script_plans import follow_scripts
@@ -52,6 +53,7 @@ class CommandReport(NamedTuple):
     reasons: list[str]
     finding_count: int = 0  # waived findings included
     is_complete: bool = False
+    obligations: dict = {}
 
 
 class SimulationResult(NamedTuple):
@@ -72,6 +74,7 @@ class SimulationResult(NamedTuple):
     has_lost_breach: bool = False  # see `GroundTruth.has_lost_breach`
     fault_log_errors: list[str] = []
     max_end_error: float = 0.0  # see `FaultLogChecker`
+    heals: HealComparison = HealComparison()
 
 
 class SimulatedRun:
@@ -92,6 +95,7 @@ class SimulatedRun:
         self._store = store = adapter.SimulatedTarget.store = SimulatedStore(
             loop, create_generator("store"), case.behavior, self._truth
         )
+        self._heal_truth = HealTruth(store, self._fault_log)
         self._faults = faults = UnplannedFaults(case, loop, create_generator("faults"), store)
         store.defect = DefectInjector(
             store, create_generator("defect"), case.defect, lambda: faults.schedule_faults("damage")
@@ -118,6 +122,7 @@ class SimulatedRun:
         self._write_toml("host.toml", {"hooks": hooks, "network": network})
         report = self._run_and_resume()
         errors = self._fault_log.list_errors(self._output) if report.is_complete else []
+        heals = self._heal_truth.compare_results()
         self._store.defect.disable_defect()
         self._faults.is_enabled = False
         self._store.placement_outage_end = 0.0
@@ -146,6 +151,7 @@ class SimulatedRun:
             self._truth.has_lost_breach(),
             errors,
             self._fault_log.max_end_error,
+            heals,
         )
 
     def _run_and_resume(self):
@@ -189,6 +195,7 @@ class SimulatedRun:
             [*verdict["reasons"], *filter(None, [archive_error])],
             verdict["finding_count"],
             verdict.get("phase") == "done" and archive_error in ("", ARCHIVE_HAS_GAPS),
+            verdict["obligations"],
         )
 
     def _list_false_findings(self):

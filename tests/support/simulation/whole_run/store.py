@@ -58,12 +58,32 @@ class StoreCall:
     reply_delay: float = 0.0
 
 
+class RecordedCopies(dict):
+    """A tree by server. `states` has the whole dictionary as of each of `times`."""
+
+    def __init__(self, servers, tree):
+        super().__init__(dict.fromkeys(servers, tree))
+        self.times, self.states = [-math.inf], [dict(self)]
+
+    def __setitem__(self, server, tree):
+        super().__setitem__(server, tree)
+        self._record_state()
+
+    def __delitem__(self, server):
+        super().__delitem__(server)
+        self._record_state()
+
+    def _record_state(self):
+        self.times.append(asyncio.get_running_loop().time())
+        self.states.append(dict(self))
+
+
 class ReplicaGroup:
     def __init__(self, name, servers, tree, pages):
         self.name = name  # the path of a block file, or the prefix of a script's paths
         self.pages = pages  # of an extent; None for a script
         self.expected = tree  # what a store without a defect holds
-        self.copies = dict.fromkeys(servers, tree)
+        self.copies = RecordedCopies(servers, tree)
         self.backlogs = defaultdict(list)  # by server: the changes that it has not applied yet
         self.past_servers = set(servers)
         self.inode_numbers = itertools.count(BLOCK_FILE_INODE + 1)

@@ -1,0 +1,108 @@
+"""When an observer reads the blocks that have not matched yet. No I/O, and no durable state.
+
+The rule's open obligations rebuild it. It only adds the blocks that the rule has not reached.
+"""
+
+import heapq
+from dataclasses import dataclass
+from operator import attrgetter
+
+from stamphunt.judge.heal.checker import HealChecker
+from stamphunt.judge.heal.deadlines import Bound, compute_resolution
+from stamphunt.judge.heal.records import NEVER, NO_SERVER, BlockObservation
+from stamphunt.model.content import UNREADABLE
+
+_MAX_BLOCKS_PER_PASS = 2048
+_READS_PER_WINDOW = 4  # at least
+
+
+@dataclass(slots=True)
+class Watch:
+    address: int
+    start: int  # of its heal window, until the rule has an obligation for the block
+    stamp: int | None = None  # of its last write, if that is known
+    due_at: int = 0  # of the next read
+    recorded_at: int = NEVER  # the end of the first read that the rule will get
+    unread_since: int = NEVER  # every read since then has left a copy out
+    last: BlockObservation | None = None
+    is_matched: bool = False
+    is_due: bool = False  # its deadline may have passed
+    is_urgent: bool = True  # it is read, with a fresh location, even during a fault
+    is_reread: bool = False  # the next read follows the last one at once
+
+
+class ReadSchedule:
+    def __init__(self, checker: HealChecker, interval: int) -> None:
+        """`interval` is the time between two passes."""
+        self._checker = checker
+        self._interval = interval
+        self._faulty_servers: set[int] = set()
+        self.watches: dict[int, Watch] = {}
+
+    def add_write(self, address: int, start: int, stamp: int | None) -> Watch:
+        watch = self.watches.setdefault(address, Watch(address, start))
+        watch.start, watch.stamp, watch.recorded_at = start, stamp, NEVER
+        watch.due_at, watch.is_matched = 0, False
+        return watch
+
+    def update_faults(self) -> set[int]:
+        """Make the blocks of the servers that are back due, and return those that are not."""
+        faults = self._checker.state.faults.table.open_faults.values()
+        faulty = {server for item in faults for server in item.servers or ()}
+        if returned := self._faulty_servers - faulty:
+            blocks = self._checker.state.open_blocks
+            for address, watch in self.watches.items():
+                block = blocks.get(address)
+                if not block or block.has_lacked_copy or not returned.isdisjoint(block.servers):
+                    watch.due_at, watch.is_urgent = 0, True
+        self._faulty_servers = faulty
+        return faulty
+
+    def take_due_watches(self, now: int, judged_position: int) -> list[Watch]:
+        """Return the blocks to read now, and schedule their next reads."""
+        blocks, watches, selected = self._checker.state.open_blocks, self.watches, []
+        for address in sorted(blocks.keys() - watches.keys()):
+            watches[address] = Watch(address, blocks[address].start, recorded_at=0)
+        due = [watch for watch in watches.values() if watch.due_at <= now]
+        for watch in heapq.nsmallest(_MAX_BLOCKS_PER_PASS, due, attrgetter("due_at")):
+            is_judged = watch.recorded_at < judged_position
+            if is_judged and watch.address not in blocks:
+                del watches[watch.address]
+            elif watch.is_matched and not is_judged:
+                watch.due_at = now + self._interval
+            elif self.schedule_read(watch, now):
+                selected.append(watch)
+        return selected
+
+    def schedule_read(self, watch: Watch, now: int) -> bool:
+        """Choose the read that follows one at `now`. Return False if that one is useless."""
+        faults, window = self._checker.state.faults, self._checker.window
+        block = self._checker.state.open_blocks.get(watch.address)
+        servers = block.servers if block else watch.last.location.servers if watch.last else ()
+        since = (
+            min((item.since for item in block.suspects.values()), default=NEVER) if block else NEVER
+        )
+        start = min(block.start if block else watch.start, since, watch.unread_since)
+        remaining = faults.compute_deadline(Bound.EARLIEST, start, window, servers, now).remaining
+        watch.is_due = remaining <= 0
+        delay = min(abs(window - remaining) // 2, remaining) if remaining > 0 else -remaining // 4
+        if block and since < NEVER and -remaining > compute_resolution(window):
+            scope = None if NO_SERVER in block.suspects else servers
+            latest = faults.compute_deadline(Bound.LATEST, since, window, scope, now).remaining
+            delay = min(delay, latest if latest > 0 else -latest // 4)
+        is_parked = not watch.is_due and not self._faulty_servers.isdisjoint(servers)
+        watch.due_at = now + min(remaining if is_parked else delay, window // _READS_PER_WINDOW)
+        return watch.is_urgent or not is_parked
+
+    def record_read(self, watch: Watch, found: BlockObservation, end: int, is_match: bool) -> bool:
+        """Return whether the block must be read again at once, to confirm a new content."""
+        last, watch.last, watch.is_urgent = watch.last, found, False
+        watch.recorded_at = end if is_match else min(watch.recorded_at, end)
+        watch.unread_since = min(watch.unread_since, end) if UNREADABLE in found.contents else NEVER
+        watch.is_matched = is_match
+        is_moved = found.location_after not in (None, found.location)
+        is_new = watch.is_due and (last is None or last.contents != found.contents)
+        watch.is_reread = (is_moved or is_new) and not (is_match or watch.is_reread)
+        if watch.is_reread:
+            watch.due_at = 0
+        return watch.is_reread

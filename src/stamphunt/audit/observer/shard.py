@@ -1,0 +1,321 @@
+"""The observer of one shard. It journals what it reads, and decides nothing.
+
+Passes overlap, so a silent scanner, placement query or reference clock delays only its own pass.
+"""
+
+import asyncio
+import contextlib
+from typing import NamedTuple, NoReturn
+
+import numpy as np
+from msgspec import structs
+
+from stamphunt.audit.observer.clock import ObserverClock
+from stamphunt.audit.observer.locations import Locations, LocationTable
+from stamphunt.audit.observer.reader import CopyReads, ScannerReader
+from stamphunt.audit.observer.samples import NO_WRITES, NewWrites, StoredBlocks, WriteSampler
+from stamphunt.audit.observer.schedule import ReadSchedule, Watch
+from stamphunt.journal.client import JournalClient
+from stamphunt.judge.heal.consumer import list_block_states
+from stamphunt.judge.heal.deadlines import Bound, compute_resolution, convert_seconds
+from stamphunt.judge.heal.records import (
+    NEVER,
+    NO_SERVER,
+    BlockObservation,
+    MatchSummary,
+    ReplicaObservation,
+)
+from stamphunt.judge.ordering.stage_state import OperationState
+from stamphunt.judge.shard_state import ShardState
+from stamphunt.judge.sorted_runs import NO_KEY
+from stamphunt.model.arrays import BoolArray, Int64Array, expand_ranges
+from stamphunt.model.content import MISSING, UNREADABLE, ZEROS
+from stamphunt.model.layout import FILE_SHIFT
+from stamphunt.model.messages import MessageType, encode_message
+from stamphunt.model.placement import LocatedExtent
+from stamphunt.model.run import RunSpec
+
+# A pass interval and two waits for stragglers fit into the resolution of a deadline.
+_INTERVAL_PER_RESOLUTION = 0.4
+_WAIT_PER_RESOLUTION = 0.2
+_MAX_INTERVAL_SECONDS = 1.0
+_MAX_CALLS_PER_SECOND = 2400  # for new writes, of all shards to all servers
+_MAX_RUNNING_PASSES = 64
+_QUERY_INTERVAL_SECONDS = 1.0  # between fresh queries that no deadline needs
+_MIN_QUERY_TIMEOUT_SECONDS = 2.0
+_MAX_WATERMARK_AGE_SECONDS = 1.0  # then a client host is silent
+_MAX_UNREPORTED_WRITES = 4096
+_FULL_SAMPLE_WATCHES = 8192  # beyond this many, a sample of the missed writes is followed
+_INITIAL_BLOCKS = 2048
+_SWEPT_BLOCKS = 512
+
+
+class ObserverServices(NamedTuple):
+    """What the observers of one process share."""
+
+    spec: RunSpec
+    journal: JournalClient
+    clock: ObserverClock
+    locations: LocationTable
+    reader: ScannerReader
+
+
+class _PassBlocks(NamedTuple):
+    """The blocks of one pass: first those of `watches`."""
+
+    watches: list[Watch]
+    addresses: Int64Array
+    stamps: Int64Array  # what the copies should hold, or MISSING if that is not known
+    write_times: Int64Array  # NEVER for a block that is not among the new writes
+    summary: MatchSummary | None
+    server_samples: dict[int, Int64Array]
+
+
+class ShardObserver:
+    def __init__(self, services: ObserverServices, shard: int, state: ShardState) -> None:
+        spec, checker = services.spec, state.heal.checker
+        self._spec, self._journal, self._clock, self._locations, self._reader = services
+        self._shard = shard
+        self._ordered = state.ordered
+        self._checker = checker
+        self._window_seconds = spec.contract.heal_window
+        resolution = compute_resolution(checker.window) / convert_seconds(1)
+        self._interval = min(_INTERVAL_PER_RESOLUTION * resolution, _MAX_INTERVAL_SECONDS)
+        self._wait_seconds = min(_WAIT_PER_RESOLUTION * resolution, _MAX_INTERVAL_SECONDS)
+        self._query_timeout = max(self._window_seconds / 2, _MIN_QUERY_TIMEOUT_SECONDS)
+        self._schedule = ReadSchedule(checker, convert_seconds(self._interval))
+        summarized = checker.state.summarized_log_position
+        log_position = int(checker.get_unread_writes()["log_position"].min(initial=summarized))
+        self._sampler = WriteSampler(spec, self._journal, shard, log_position)
+        self._new_writes: asyncio.Queue[NewWrites] = asyncio.Queue(1)
+        self._stored = StoredBlocks(spec)
+        self._has_stored_blocks = False
+        self._sample_times: dict[str, int] = {}  # by fault: of the next read of its sample
+        self._random = np.random.default_rng(shard)
+        self._next_query_time = 0
+        self._wake_up = asyncio.Event()
+
+    async def run(self) -> NoReturn:
+        slots = asyncio.Semaphore(_MAX_RUNNING_PASSES)
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._follow_writes())
+            group.create_task(self._sweep_locations())
+            while True:
+                await slots.acquire()
+                self._wake_up.clear()
+                task = group.create_task(self._run_pass())
+                task.add_done_callback(lambda _: slots.release())
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(self._interval):
+                        await self._wake_up.wait()
+
+    async def _follow_writes(self) -> NoReturn:
+        spec = self._spec
+        seconds = len(spec.server_names) * spec.layout.shard_count / _MAX_CALLS_PER_SECOND
+        seconds = max(min(seconds, self._window_seconds / 4), self._interval * 0.9)
+        while True:
+            writes = await self._sampler.read_writes(self._clock.estimate_time())
+            if writes.summary:
+                await self._new_writes.put(writes)
+                self._wake_up.set()
+            await asyncio.sleep(seconds)
+
+    async def _sweep_locations(self) -> NoReturn:
+        """Look for missing copies among the stored blocks, starting with some that exist now."""
+        layout, replica_count = self._spec.layout, self._spec.contract.replica_count
+        files = self._random.integers(layout.file_count, size=_INITIAL_BLOCKS) << FILE_SHIFT
+        prefilled = files + self._random.integers(max(layout.prefill_blocks, 1), size=len(files))
+        prefilled = prefilled[
+            (layout.get_shard(prefilled) == self._shard) & bool(layout.prefill_blocks)
+        ]
+        judge = self._ordered.judge
+        written = judge.scan_addresses(np.array([0]), np.array([NO_KEY]), 0, _INITIAL_BLOCKS)
+        addresses = np.union1d(prefilled, written)
+        while True:
+            if len(addresses):
+                found = await self._locations.locate_blocks(addresses, self._query_timeout, True)
+                servers = found.build_server_matrix()
+                self._stored.add_blocks(addresses, servers)
+                is_short = (servers != NO_SERVER).sum(axis=1) < replica_count
+                is_short &= np.array([item.queried_at >= 0 for item in found.extents])[
+                    found.indexes
+                ]
+                for address in addresses[is_short].tolist():
+                    if address not in self._schedule.watches:
+                        self._schedule.add_write(address, self._clock.estimate_time(), None)
+            self._has_stored_blocks = True
+            await asyncio.sleep(max(self._window_seconds / 4, _QUERY_INTERVAL_SECONDS))
+            addresses = self._random.permutation(self._stored.list_blocks())[:_SWEPT_BLOCKS]
+
+    async def _run_pass(self) -> None:
+        clock, faulty_servers = self._clock, self._schedule.update_faults()
+        batch = self._collect_blocks(clock.estimate_time(), faulty_servers)
+        if not (len(batch.addresses) or batch.summary or batch.server_samples):
+            return
+        locations = await self._locations.locate_blocks(batch.addresses, self._wait_seconds)
+        if not locations.is_complete():
+            locations = await self._locations.locate_blocks(batch.addresses, self._query_timeout)
+        is_due = np.zeros(len(batch.addresses), np.bool_)
+        is_due[: len(batch.watches)] = [watch.is_due for watch in batch.watches]
+        begin = clock.estimate_time(), clock.read_local_time()
+        reads = self._reader.start_reads(batch.addresses, locations, is_due, faulty_servers)
+        if reads.calls:
+            await asyncio.wait(reads.calls, timeout=self._wait_seconds)
+        is_waiting = reads.select_waiting()
+        # Other blocks are journaled with what has arrived, and once more with the rest.
+        is_deferred = is_waiting & (batch.write_times != NEVER)
+        is_deferred[: len(batch.watches)] = False
+        await self._record_reads(batch, locations, reads, begin, ~is_deferred)
+        if is_waiting.any():
+            await asyncio.wait(reads.calls)
+            await self._record_reads(
+                batch._replace(server_samples={}), locations, reads, begin, is_waiting, True
+            )
+
+    def _collect_blocks(self, now: int, faulty_servers: set[int]) -> _PassBlocks:
+        schedule = self._schedule
+        writes = NO_WRITES if self._new_writes.empty() else self._new_writes.get_nowait()
+        self._watch_unreported_writes(now)
+        watches = {
+            item.address: item for item in schedule.take_due_watches(now, self._ordered.position)
+        }
+        for address, stamp, time in zip(*(part.tolist() for part in writes[:3]), strict=True):
+            if address in schedule.watches:
+                watches[address] = schedule.add_write(address, time, stamp)
+                schedule.schedule_read(watches[address], now)
+        samples = self._take_server_samples(now, faulty_servers)
+        watched = np.fromiter(watches, np.int64)
+        others = np.setdiff1d(np.concatenate([writes.addresses, *samples.values()]), watched)
+        addresses = np.concatenate((watched, others))
+        stamps, times = np.full_like(addresses, MISSING), np.full_like(addresses, NEVER)
+        is_written = np.isin(addresses, writes.addresses)
+        indexes = writes.addresses.searchsorted(addresses[is_written])
+        states = list_block_states(self._ordered.judge, addresses[~is_written])
+        stamps[~is_written] = [
+            item.stamps[0] if len(item.stamps) == 1 else MISSING for item in states
+        ]
+        stamps[is_written], times[is_written] = writes.stamps[indexes], writes.times[indexes]
+        for index, watch in enumerate(watches.values()):
+            stamps[index] = watch.stamp or stamps[index]
+        return _PassBlocks(
+            list(watches.values()), addresses, stamps, times, writes.summary, samples
+        )
+
+    def _watch_unreported_writes(self, now: int) -> None:
+        """The clients of a silent host go on with their plans, of which the log has the intents."""
+        stage, oldest = self._ordered.stage, now - convert_seconds(_MAX_WATERMARK_AGE_SECONDS)
+        if self._ordered.is_ordering or not stage.get_host_watermarks():
+            return
+        rows = stage.list_unreported_writes(oldest)
+        rows = rows[rows["state"] != OperationState.DROPPED]
+        rows = rows[np.argsort(rows["log_position"])[:_MAX_UNREPORTED_WRITES]]
+        counts = rows["count"].astype(np.int64)
+        addresses, stamps = expand_ranges(rows["address"], counts), np.repeat(rows["key"], counts)
+        for address, stamp in dict(zip(addresses.tolist(), stamps.tolist(), strict=True)).items():
+            if address not in self._schedule.watches:
+                self._schedule.add_write(address, stage.position, stamp)
+
+    def _take_server_samples(self, now: int, faulty_servers: set[int]) -> dict[int, Int64Array]:
+        """A server's stored blocks are read after its fault, and again at the deadline."""
+        state, samples = self._checker.state, dict[int, Int64Array]()
+        self._sample_times = {key: self._sample_times.get(key, 0) for key in state.fault_heals}
+        for key, heal in state.fault_heals.items():
+            if (
+                self._sample_times[key] <= now
+                and heal.has_ended_by(now)
+                and self._has_stored_blocks
+            ):
+                remaining = heal.compute_deadline(state.faults, Bound.EARLIEST, now).remaining
+                self._sample_times[key] = now + remaining if remaining > 0 else NEVER
+                for server in set(heal.servers) - faulty_servers:
+                    samples[server] = self._stored.list_blocks(server)
+        return samples
+
+    async def _record_reads(
+        self,
+        batch: _PassBlocks,
+        locations: Locations,
+        reads: CopyReads,
+        begin_times: tuple[int, int],
+        is_selected: BoolArray,
+        is_last: bool = False,
+    ) -> None:
+        """Journal the blocks of `is_selected`, as far as their calls have returned."""
+        addresses, schedule, clock = batch.addresses, self._schedule, self._clock
+        reads, read_end = reads._replace(contents=reads.contents.copy()), clock.read_local_time()
+        begin, end = await clock.measure_interval(*begin_times)
+        is_watched = np.arange(len(addresses)) < len(batch.watches)
+        is_stored = ~is_watched & (batch.write_times == NEVER)  # a peer's fault has its own sample
+        is_match = reads.select_matches(batch.stamps, self._spec.contract.replica_count, is_stored)
+        is_match &= batch.stamps != MISSING
+        self._stored.add_blocks(addresses[is_match], reads.servers[is_match])
+        # The rule needs the servers of a late block, because their faults may extend its deadline.
+        is_listed = is_watched | ~is_match | (batch.write_times < end.time - self._checker.window)
+        is_missed = (reads.contents == UNREADABLE).any(axis=1) & (batch.write_times != NEVER)
+        fraction = _FULL_SAMPLE_WATCHES / max(len(schedule.watches), 1)
+        is_unsampled = is_missed & ~is_watched & ~is_match & is_selected
+        is_unsampled &= self._random.random(len(addresses)) >= fraction
+        indexes = np.flatnonzero(is_listed & is_selected & ~is_unsampled)
+        after = await self._locate_again(batch, indexes[~is_match[indexes]], read_end)
+        former_servers = {
+            address: server
+            for server, sample in batch.server_samples.items()
+            for address in np.intersect1d(sample, addresses[indexes]).tolist()
+        }
+        blocks = []
+        columns = indexes, addresses[indexes], reads.contents[indexes], batch.write_times[indexes]
+        for index, address, contents, time in zip(*(c.tolist() for c in columns), strict=True):
+            location, since, _ = locations.extents[locations.indexes[index]]
+            found = BlockObservation(
+                address,
+                location,
+                tuple(contents[: len(location.servers)]),
+                after.get(address),
+                since,
+                self._locations.may_move_unseen(location),
+                time,
+                former_servers.get(address, NO_SERVER),
+            )
+            blocks.append(found)
+            watch = schedule.watches.get(address)
+            if watch is None and not is_match[index]:
+                stamp = None if time == NEVER else batch.stamps.item(index)
+                watch = schedule.add_write(address, 0 if time == NEVER else time, stamp)
+                watch.last = found
+                schedule.schedule_read(watch, end.time)
+                watch.last = None
+            if watch and schedule.record_read(watch, found, end.time, bool(is_match[index])):
+                self._wake_up.set()
+        summary = batch.summary and structs.replace(
+            batch.summary,
+            unsampled=addresses[is_unsampled].tolist(),
+            deferred=[] if is_last else addresses[~is_selected].tolist(),
+        )
+        has_data = is_match & (batch.stamps != ZEROS)
+        match_counts = {
+            server: int(has_data[np.isin(addresses, sample)].sum())
+            for server, sample in batch.server_samples.items()
+        }
+        record = ReplicaObservation(begin, end, blocks, summary, match_counts, clock.epoch_change)
+        message = encode_message(MessageType.OBSERVATION, record, end.time)
+        await self._journal.append(self._shard, message)
+
+    async def _locate_again(
+        self, batch: _PassBlocks, indexes: Int64Array, read_end: int
+    ) -> dict[int, LocatedExtent]:
+        """Return, by address, the answers to a query that began after the local time `read_end`."""
+        watches = [batch.watches[index] for index in indexes[indexes < len(batch.watches)].tolist()]
+        if read_end < self._next_query_time:
+            watches = [watch for watch in watches if watch.is_due or watch.is_urgent]
+        elif watches:
+            self._next_query_time = read_end + convert_seconds(_QUERY_INTERVAL_SECONDS)
+        if not watches:
+            return {}
+        addresses = np.array([watch.address for watch in watches])
+        found = await self._locations.locate_blocks(addresses, self._query_timeout, is_fresh=True)
+        answers = (found.extents[index] for index in found.indexes.tolist())
+        return {
+            address: known.location
+            for address, known in zip(addresses.tolist(), answers, strict=True)
+            if known.queried_at >= read_end
+        }

@@ -1,0 +1,378 @@
+"""The heal rule. An obligation is opened by a log record, and closed only by a log record.
+
+It has no I/O and no clock. Its results do not depend on how the log is divided, or on checkpoints.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import Struct, field
+
+from stamphunt.judge.heal.copies import (
+    BlockState,
+    has_equal_legal_copies,
+    lacks_copy,
+    list_wrong_copies,
+)
+from stamphunt.judge.heal.deadlines import (
+    Bound,
+    FaultHistory,
+    compute_resolution,
+    compute_retention,
+    convert_seconds,
+)
+from stamphunt.judge.heal.fault_heals import FaultHeal
+from stamphunt.judge.heal.obligation import BlockObligation, HealResult
+from stamphunt.judge.heal.records import (
+    NO_SERVER,
+    BlockObservation,
+    ObservationPeriod,
+    ReplicaObservation,
+)
+from stamphunt.model.arrays import RecordArray
+from stamphunt.model.content import MISSING
+from stamphunt.model.fault_log import FaultInterval, FaultUpdate
+from stamphunt.model.obligations import (
+    AccountName,
+    ObligationAccount,
+    ObligationResult,
+    Obligations,
+    UnobservedReason,
+)
+
+# One row for each block of a write's outcome or fence.
+WRITE_DTYPE = np.dtype(
+    [("address", "<i8"), ("position", "<i8"), ("log_position", "<i8"), ("is_acknowledged", "?")]
+)
+MAX_OBLIGATIONS = 1 << 17  # of blocks that have not matched. Further ones are UNOBSERVED.
+
+_HARMLESS_RESULTS = ObligationResult.MET, ObligationResult.SUPERSEDED
+_MAX_UNREAD_WRITES = 1 << 20
+_MAX_VIOLATIONS = 1 << 16  # that are remembered, so that each counts once
+
+
+class JudgedObservation(NamedTuple):
+    observation: ReplicaObservation
+    states: Sequence[BlockState]  # of `observation.blocks`, at `position`
+    position: int
+
+
+class PeriodChange(NamedTuple):
+    period: ObservationPeriod
+    log_position: int
+
+
+HealRecord = RecordArray | FaultUpdate | JudgedObservation | PeriodChange
+
+
+class HealState(Struct):
+    """Everything that the rule derives from a log."""
+
+    faults: FaultHistory = field(default_factory=FaultHistory)
+    period: ObservationPeriod | None = None
+    failure: UnobservedReason | None = None  # it replaces every further result of the period
+    summarized_log_position: int = 0  # the end of the furthest MatchSummary
+    unread_writes: bytearray = bytearray()  # rows of WRITE_DTYPE that no read has covered
+    open_blocks: dict[int, BlockObligation] = {}  # by address
+    closed_blocks: list[BlockObligation] = []  # whose results wait for the fault watermark
+    fault_heals: dict[str, FaultHeal] = {}
+    swept_at: int = 0
+    accounts: Obligations = {}  # of the blocks
+    heal_results: list[tuple[str, HealResult | None]] = []  # of the faults, by ID
+    violations: dict[int, HealResult] = {}  # the latest one, by address
+
+
+class HealChecker:
+    def __init__(self, state: HealState | None = None) -> None:
+        self.state = state or HealState()
+        self._results: list[HealResult] = []
+        self._heals_by_server: dict[int, list[FaultHeal]] = {}
+        self._index_heals()
+
+    @property
+    def is_observing(self) -> bool:
+        return self.state.period is not None and self.state.period.is_open
+
+    @property
+    def window(self) -> int:
+        return convert_seconds(self.state.period.heal_window_seconds if self.state.period else 0)
+
+    def apply_record(self, record: HealRecord) -> list[HealResult]:
+        """Return the results that `record` decides, apart from those that only add to a count."""
+        if isinstance(record, PeriodChange):
+            self._apply_period(*record)
+        elif isinstance(record, FaultUpdate):
+            self._apply_faults(record)
+        elif self.is_observing and isinstance(record, JudgedObservation):
+            self._apply_observation(*record)
+        elif self.is_observing and isinstance(record, np.ndarray):
+            self.state.unread_writes += record.tobytes()
+        results, self._results = self._results, []
+        return results
+
+    def get_unread_writes(self) -> RecordArray:
+        return np.frombuffer(bytes(self.state.unread_writes), WRITE_DTYPE)
+
+    def _apply_period(self, period: ObservationPeriod, log_position: int) -> None:
+        state, current = self.state, self.state.period
+        state.faults.record_instant(period.created_at)
+        if current is None or period.continuation_index > current.continuation_index:
+            self.state = HealState(state.faults, period, summarized_log_position=log_position)
+            self._update_heals(list(state.faults.table.open_faults.values()))
+        elif period.continuation_index == current.continuation_index and not period.is_open:
+            state.period = period
+            if current.is_open:
+                self._close_all(period.created_at.time)
+
+    def _apply_faults(self, update: FaultUpdate) -> None:
+        state, now = self.state, update.created_at.time
+        intervals = state.faults.apply_update(update)
+        if not self.is_observing:
+            return
+        self._update_heals(intervals)
+        self._decide_blocks()
+        self._open_unacknowledged_writes()
+        if now >= state.swept_at + compute_resolution(self.window):
+            state.swept_at, writes = now, self.get_unread_writes()
+            is_expired = writes["position"] < now - compute_retention(self.window)
+            is_expired[:-_MAX_UNREAD_WRITES] = True
+            self._count_unread_writes(writes[is_expired])
+            state.unread_writes = bytearray(writes[~is_expired].tobytes())
+            self._decide_heals(state.faults.table.watermark.time)
+            state.faults.remove_expired(state.faults.table.watermark.time, self.window)
+
+    def _apply_observation(
+        self, read: ReplicaObservation, states: Sequence[BlockState], position: int
+    ) -> None:
+        state = self.state
+        state.faults.record_instant(read.end)
+        if change := read.epoch_change:
+            state.faults.epoch_changes.setdefault(change.epoch, change)
+        self._open_unacknowledged_writes()
+        writes, blocks = self.get_unread_writes(), {item.address: item for item in read.blocks}
+        is_listed = np.isin(writes["address"], np.fromiter(blocks, np.int64))
+        for address, write_position, *_ in writes[is_listed].tolist():
+            start = min(write_position, blocks[address].acknowledged_at)
+            self._open_block(address, start, write_position)
+        for block, block_state in zip(read.blocks, states, strict=True):
+            self._apply_block(read, block, block_state, position)
+        state.unread_writes = bytearray(self._apply_summary(read, writes[~is_listed]).tobytes())
+        for server, match_count in read.server_samples.items():
+            for heal in self._heals_by_server.get(server, ()):
+                heal.record_sample(read.begin, read.end.time, match_count)
+
+    def _apply_summary(self, read: ReplicaObservation, writes: RecordArray) -> RecordArray:
+        """Return the `writes` that stay unread."""
+        if (summary := read.summary) is None:
+            return writes
+        self.state.summarized_log_position = max(self.state.summarized_log_position, summary.end)
+        is_covered = (summary.start <= writes["log_position"]) & (
+            writes["log_position"] < summary.end
+        )
+        is_covered &= ~np.isin(writes["address"], summary.deferred)
+        sampled = writes[is_covered]
+        sampled = sampled[summary.select_sampled(sampled["address"].copy())]
+        oldest = read.end.time - self.window - compute_resolution(self.window)
+        self._count_unread_writes(sampled[sampled["position"] < oldest])
+        addresses = sampled["address"][sampled["position"] >= oldest]
+        met_count = len(np.unique(addresses))
+        self._add_count(AccountName.SAMPLED_WRITES, ObligationResult.MET, met_count)
+        superseded_count = len(addresses) - met_count
+        self._add_count(AccountName.SAMPLED_WRITES, ObligationResult.SUPERSEDED, superseded_count)
+        return writes[~is_covered]
+
+    def _open_unacknowledged_writes(self) -> None:
+        """No summary covers them, because they do not say what the copies must hold."""
+        writes = self.get_unread_writes()
+        if not writes["is_acknowledged"].all():
+            for address, position, *_ in writes[~writes["is_acknowledged"]].tolist():
+                if block := self._open_block(address, position, position):
+                    block.is_unfenced = True  # until a read has shown the block's state
+            self.state.unread_writes = bytearray(writes[writes["is_acknowledged"]].tobytes())
+
+    def _open_block(self, address: int, start: int, position: int) -> BlockObligation | None:
+        """Open the obligation of a change at `position`. Return None beyond the limit."""
+        state = self.state
+        if previous := state.open_blocks.get(address):
+            if position <= previous.changed_position:
+                return previous
+            block = previous.create_successor(start, position)
+            self._close_block(previous, position, is_overwritten=True)
+        else:
+            block = BlockObligation(address, start, position, start)
+            if len(state.open_blocks) + len(state.closed_blocks) >= MAX_OBLIGATIONS:
+                self._abandon_block(block, UnobservedReason.LIMIT, position)
+                return None
+        state.open_blocks[address] = block
+        return block
+
+    def _apply_block(
+        self, read: ReplicaObservation, found: BlockObservation, history: BlockState, position: int
+    ) -> None:
+        state, period = self.state, self.state.period
+        assert period is not None
+        # The judge does not date the prefill, which ended before the period.
+        changed = max(history.changed_position, period.created_at.time)
+        history = history._replace(changed_position=changed)
+        is_short = lacks_copy(found, history, period.replica_count)
+        is_match = has_equal_legal_copies(found, history) and not is_short
+        block = previous = state.open_blocks.get(found.address)
+        if (previous and read.begin < previous.read_at) or (is_match and not previous):
+            return
+        if previous and is_match:
+            previous.record_location(found, position)
+            previous.is_unfenced |= bool(history.flags)
+            is_overwritten = changed > previous.changed_position
+            self._close_block(
+                previous, changed if is_overwritten else read.end.time, is_overwritten
+            )
+            return
+        if (block := self._open_block(found.address, changed, changed)) is None:
+            return
+        if not previous:
+            block.opened_at, block.is_write = read.begin, False
+        is_unchanged = block.location == found.location and not found.may_move_unseen
+        is_continuous = is_unchanged or read.begin - block.read_at <= self.window // 2
+        block.read_at, block.is_unfenced = read.begin, bool(history.flags)
+        if not block.record_location(found, position):
+            return
+        wrong = list_wrong_copies(found, history)
+        block.record_shortage(is_short, position, is_continuous)
+        block.record_copies(found, history, wrong, position)
+        suspects = [(copy.server, copy.content) for copy in wrong] + [
+            (NO_SERVER, MISSING)
+        ] * is_short
+        if any(self._is_reported(found.address, *suspect) for suspect in suspects):
+            del state.open_blocks[found.address]
+        else:
+            block.record_wrong_reads(found, read, [server for server, _ in suspects], self.window)
+
+    def _is_reported(self, address: int, server: int, content: int) -> bool:
+        proof = (violation := self.state.violations.get(address)) and violation.proof
+        return bool(proof and (proof.server, proof.content) == (server, content))
+
+    def _close_block(self, block: BlockObligation, time: int, is_overwritten: bool) -> None:
+        del self.state.open_blocks[block.address]
+        block.closed_at, block.is_overwritten = time, is_overwritten
+        if not self._decide_block(block):
+            self.state.closed_blocks.append(block)
+
+    def _decide_blocks(self, is_final: bool = False) -> None:
+        state = self.state
+        state.closed_blocks = [
+            block for block in state.closed_blocks if not self._decide_block(block, is_final)
+        ]
+        for block in [item for item in state.open_blocks.values() if item.wrong_reads]:
+            if self._decide_block(block):
+                del state.open_blocks[block.address]
+
+    def _decide_block(self, block: BlockObligation, is_final: bool = False) -> bool:
+        state = self.state
+        if (result := block.decide_result(state.faults, self.window, is_final)) is None:
+            return False
+        if (proof := result.proof) and not state.failure:
+            if self._is_reported(block.address, proof.server, proof.content):
+                return True
+            state.violations[block.address] = result
+            if len(state.violations) > _MAX_VIOLATIONS:
+                del state.violations[next(iter(state.violations))]
+        self._record_result(block, result)
+        return True
+
+    def _abandon_block(self, block: BlockObligation, reason: UnobservedReason, time: int) -> None:
+        unobserved = ObligationResult.UNOBSERVED
+        self._record_result(
+            block, HealResult(block.account, block.address, unobserved, reason, time)
+        )
+
+    def _record_result(self, block: BlockObligation, result: HealResult) -> None:
+        if failure := self.state.failure:
+            unobserved = ObligationResult.UNOBSERVED
+            result = HealResult(result.account, result.subject, unobserved, failure, result.time)
+        self._results.append(result)
+        # Stored blocks that are right would dilute the account of the writes.
+        if block.is_write or block.has_lacked_copy or result.result not in _HARMLESS_RESULTS:
+            self._add_count(result.account, result.result, 1, result.reason)
+        for heal in self._list_heals(block):
+            heal.record_block(self.state.faults, block, result)
+
+    def _count_unread_writes(self, writes: RecordArray) -> None:
+        """Their servers are not known, so they count against every fault."""
+        self._add_count(AccountName.SAMPLED_WRITES, ObligationResult.UNOBSERVED, len(writes))
+        if len(writes):
+            start = int(writes["position"].min())
+            for heal in self._list_heals(BlockObligation(0, start, start, start)):
+                heal.record_result(ObligationResult.UNOBSERVED, UnobservedReason.NOT_READ)
+
+    def _add_count(
+        self,
+        name: AccountName,
+        result: ObligationResult,
+        count: int,
+        reason: UnobservedReason = UnobservedReason.NOT_READ,
+    ) -> None:
+        if failure := self.state.failure:
+            result, reason = ObligationResult.UNOBSERVED, failure
+        account = ObligationAccount.from_result(result, count, reason)
+        self.state.accounts[name] = self.state.accounts.get(name, ObligationAccount()) + account
+
+    def _update_heals(self, intervals: list[FaultInterval]) -> None:
+        heals = self.state.fault_heals
+        for fault in intervals:
+            if fault.role == "server" and fault.skipped:
+                heals.pop(fault.id, None)
+            elif fault.role == "server":
+                heals.setdefault(fault.id, FaultHeal(fault)).fault = fault
+        self._index_heals()
+
+    def _index_heals(self) -> None:
+        self._heals_by_server = {}
+        for heal in self.state.fault_heals.values():
+            for server in heal.servers:
+                self._heals_by_server.setdefault(server, []).append(heal)
+
+    def _list_heals(self, block: BlockObligation) -> list[FaultHeal]:
+        servers = block.servers or self._heals_by_server
+        heals = (heal for server in servers for heal in self._heals_by_server.get(server, ()))
+        return [heal for heal in heals if heal.concerns_block(block)]
+
+    def _decide_heals(self, now: int) -> None:
+        """A fault is decided a window after its deadline, unless one of its blocks is undecided."""
+        state, decidable = self.state, set()
+        unread_since = self.get_unread_writes()["position"].min(initial=now)
+        for key, heal in state.fault_heals.items():
+            if (end := heal.fault.end) and end.latest.time < unread_since:
+                deadline = heal.compute_deadline(state.faults, Bound.LATEST, now)
+                if deadline.remaining < -self.window - compute_resolution(self.window):
+                    decidable.add(key)
+        if decidable:
+            for block in (*state.open_blocks.values(), *state.closed_blocks):
+                if not block.is_unfenced:
+                    decidable.difference_update(heal.fault.id for heal in self._list_heals(block))
+            self._close_heals([key for key in state.fault_heals if key in decidable])
+
+    def _close_heals(self, keys: list[str]) -> None:
+        for key in keys:
+            heal = self.state.fault_heals.pop(key)
+            if self.state.failure:
+                heal.record_result(ObligationResult.UNOBSERVED, self.state.failure)
+            result = heal.decide_result(self.state.faults)
+            self.state.heal_results.append((key, result))
+            self._results += filter(None, [result])
+        self._index_heals()
+
+    def _close_all(self, now: int) -> None:
+        """A block that is not due yet is left to the final audit, and counts nowhere."""
+        state = self.state
+        self._decide_blocks(is_final=True)
+        for block in state.open_blocks.values():
+            is_due = block.compute_deadline(state.faults, self.window, now).remaining <= 0
+            if (is_due and not block.is_unfenced) or block.was_overdue:
+                self._abandon_block(block, block.reason, now)
+            elif not block.is_unfenced and (block.has_lacked_copy or self._list_heals(block)):
+                self._abandon_block(block, UnobservedReason.NOT_DUE, now)
+        writes = self.get_unread_writes()
+        self._count_unread_writes(writes[writes["position"] < now - self.window])
+        state.open_blocks, state.unread_writes = {}, bytearray()
+        self._close_heals(list(state.fault_heals))

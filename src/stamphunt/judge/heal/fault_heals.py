@@ -1,0 +1,121 @@
+"""The obligation of a server fault: what its server held or missed is right by its deadline."""
+
+from msgspec import Struct
+
+from stamphunt.judge.heal.deadlines import (
+    Bound,
+    Deadline,
+    FaultHistory,
+    compute_resolution,
+    convert_seconds,
+)
+from stamphunt.judge.heal.obligation import BlockObligation, HealResult
+from stamphunt.judge.heal.records import NEVER
+from stamphunt.model.fault_log import FaultInterval
+from stamphunt.model.obligations import AccountName, ObligationResult, UnobservedReason
+
+# The result of a fault is the last of these that any of its blocks has, in any shard.
+_RANKS = (
+    ObligationResult.MET,
+    ObligationResult.SUPERSEDED,
+    ObligationResult.UNOBSERVED,
+    ObligationResult.VIOLATED,
+)
+
+
+def select_worse(first: HealResult | None, second: HealResult | None) -> HealResult | None:
+    """None is the result of a shard that has no data on the server."""
+    results = filter(None, (first, second))
+    return max(results, key=lambda item: (_RANKS.index(item.result), item.reason), default=None)
+
+
+class FaultHeal(Struct, array_like=True):
+    """One shard's part of the obligation."""
+
+    fault: FaultInterval
+    worst: HealResult | None = None  # of its blocks so far
+    sampled_at: int | None = None  # the end of the first read of its sample
+    has_data: bool = False  # a block of that sample matched
+
+    @property
+    def servers(self) -> tuple[int, ...]:
+        return self.fault.servers or ()
+
+    def has_ended_by(self, time: int) -> bool:
+        return self.fault.end is not None and self.fault.end.earliest.time <= time
+
+    def concerns_block(self, block: BlockObligation) -> bool:
+        """Return whether the fault, if it is one of the block's servers, can have delayed it."""
+        is_closed = block.closed_at is not None and block.closed_at < self.fault.begin.earliest.time
+        end = self.fault.end
+        return not is_closed and (end is None or block.start <= end.latest.time)
+
+    def compute_deadline(self, faults: FaultHistory, bound: Bound, now: int) -> Deadline:
+        """Return the deadline that this fault sets, without later ones. It must have ended."""
+        assert self.fault.end is not None
+        end = self.fault.end.earliest if bound == Bound.EARLIEST else self.fault.end.latest
+        window = convert_seconds(self.fault.heal_window_seconds)
+        return faults.compute_deadline(bound, end.time, window, self.servers, now, end.time)
+
+    def is_superseded(self, faults: FaultHistory) -> bool:
+        """Return whether its server had a new fault before both its sample and its deadline."""
+        if self.fault.end is None:
+            return False
+        window = convert_seconds(self.fault.heal_window_seconds)
+        limit = self.fault.end.latest.time + window + compute_resolution(window)
+        begin = self.fault.begin.earliest.time
+        return faults.has_fault_between(self.servers, begin, min(self.sampled_at or NEVER, limit))
+
+    def record_sample(self, begin: int, end: int, match_count: int) -> None:
+        if self.has_ended_by(begin) and self.sampled_at is None:
+            self.sampled_at, self.has_data = end, match_count > 0
+
+    def record_block(self, faults: FaultHistory, block: BlockObligation, of: HealResult) -> None:
+        """`of` is the result of `block`. A later fault of its servers answers for it alone."""
+        result, end = of.result, self.fault.end
+        if result == ObligationResult.SUPERSEDED or (
+            result == ObligationResult.MET and not self.has_ended_by(of.time)
+        ):
+            return
+        if end is None:
+            self.record_result(result, of.reason)
+            return
+        if faults.has_fault_between(block.servers, end.earliest.time, block.opened_at):
+            return
+        window = convert_seconds(self.fault.heal_window_seconds)
+        limit = end.earliest.time + window + compute_resolution(window)
+        reads = [block.right_reads.get(server, (NEVER, 0)) for server in self.servers]
+        was_right = all(first <= limit and last >= end.earliest.time for first, last in reads)
+        has_later_fault = any(
+            item.begin.earliest.time <= of.time and (not item.end or item.end.latest > end.latest)
+            for item in faults.iterate_faults(block.servers)
+        )
+        if (result == ObligationResult.MET and of.time <= limit) or (
+            was_right and result != ObligationResult.VIOLATED
+        ):
+            result = ObligationResult.MET
+        elif has_later_fault:
+            result = ObligationResult.MET if was_right else ObligationResult.SUPERSEDED
+        self.record_result(result, of.reason)
+
+    def record_result(self, result: ObligationResult, reason: UnobservedReason) -> None:
+        self.worst = select_worse(
+            self.worst, HealResult(AccountName.HEALS, self.fault.id, result, reason)
+        )
+
+    def decide_result(self, faults: FaultHistory) -> HealResult | None:
+        """Call it when all its blocks are recorded. None means that there was nothing to heal."""
+        reason = UnobservedReason.NOT_READ if self.fault.end else UnobservedReason.NOT_DUE
+        result: ObligationResult | None = ObligationResult.UNOBSERVED
+        window = convert_seconds(self.fault.heal_window_seconds)
+        if self.is_superseded(faults):
+            result = ObligationResult.SUPERSEDED
+        elif self.sampled_at is not None:
+            remaining, is_stalled = self.compute_deadline(faults, Bound.EARLIEST, self.sampled_at)
+            if is_stalled:
+                reason = UnobservedReason.STALLED
+            elif remaining >= -compute_resolution(window):
+                result = ObligationResult.MET if self.has_data else None
+        if result:
+            self.record_result(result, reason)
+        return self.worst

@@ -1,0 +1,241 @@
+"""The obligation of one block: by its deadline, enough copies hold one legal content.
+
+An obligation first collects evidence. `decide_result` weighs it once the faults are known.
+"""
+
+from msgspec import Struct
+
+from stamphunt.judge.heal.copies import BlockState, WrongCopy
+from stamphunt.judge.heal.deadlines import (
+    Bound,
+    Deadline,
+    FaultHistory,
+    ServerScope,
+    compute_resolution,
+)
+from stamphunt.judge.heal.records import NO_SERVER, BlockObservation, ReplicaObservation
+from stamphunt.model.content import MISSING, ZEROS
+from stamphunt.model.extent_state import ExtentState
+from stamphunt.model.obligations import AccountName, ObligationResult, UnobservedReason
+from stamphunt.model.placement import LocatedExtent
+
+# Without a version, two reads can both fall into brief moves away and back.
+UNVERSIONED_READ_COUNT = 8
+
+_MAX_WRONG_READS = 256  # of one obligation, while the fault watermark stands still
+
+
+class Suspect(Struct, array_like=True, gc=False):
+    """A wrong copy, or with NO_SERVER the lack of one."""
+
+    content: int
+    since: int  # its heal window begins no later than this
+    read_at: int  # the begin of the last read that found it
+    read_count: int = 1
+
+    def add_read(self, begin: int) -> "Suspect":
+        """The log may have one read several times."""
+        return Suspect(self.content, self.since, begin, self.read_count + (begin > self.read_at))
+
+
+class SuspectRead(Struct, array_like=True, gc=False):
+    """A read that may have begun after the deadline of a suspect."""
+
+    server: int
+    content: int
+    since: int
+    begin: int
+    end: int
+    is_repeated: bool
+    is_located: bool  # a later query has returned the same location
+
+
+class HealResult(Struct, frozen=True, array_like=True):
+    account: AccountName
+    subject: int | str  # an address, or the ID of a fault
+    result: ObligationResult
+    reason: UnobservedReason = UnobservedReason.NOT_READ  # only for UNOBSERVED
+    time: int = 0  # of the deciding read or write
+    proof: SuspectRead | None = None  # only for a VIOLATED block
+
+
+class BlockObligation(Struct, array_like=True):
+    address: int
+    start: int  # of its heal window
+    changed_position: int  # of the block. A later one means that a write has replaced it.
+    opened_at: int
+    servers: tuple[int, ...] = ()  # all that were seen to hold the block
+    is_unfenced: bool = False  # a write can still land, so it cannot fall due
+    is_write: bool = True  # False if a read opened it
+    has_lacked_copy: bool = False
+    location: LocatedExtent | None = None
+    located_at: int = 0
+    read_at: int = 0  # the begin of the last read
+    suspects: dict[int, Suspect] = {}  # by server
+    wrong_reads: list[SuspectRead] = []
+    # By server: the first and the last of the latest reads in a row that found its copy right.
+    right_reads: dict[int, tuple[int, int]] = {}
+    was_overdue: bool = False  # a read after the deadline was wrong
+    reason: UnobservedReason = UnobservedReason.NOT_READ  # if it ends up UNOBSERVED
+    closed_at: int | None = None  # the end of the read that matched, or the next write
+    is_overwritten: bool = False
+
+    @property
+    def account(self) -> AccountName:
+        return AccountName.MISSING_COPIES if self.has_lacked_copy else AccountName.SAMPLED_WRITES
+
+    def create_successor(self, start: int, changed_position: int) -> "BlockObligation":
+        """Return the obligation of the next write, which postpones no suspect's deadline."""
+        return BlockObligation(
+            self.address,
+            start,
+            changed_position,
+            start,
+            self.servers,
+            location=self.location,
+            located_at=self.located_at,
+            read_at=self.read_at,
+            suspects=self.suspects,
+        )
+
+    def record_location(self, block: BlockObservation, position: int) -> bool:
+        """Return whether the copies were read where the store says they are."""
+        after = block.location_after
+        is_moved = after is not None and after != block.location
+        location = after or block.location
+        servers = {*self.servers, *block.location.servers, *location.servers, block.former_server}
+        self.servers = tuple(sorted(servers - {NO_SERVER}))
+        if location.state == ExtentState.UNKNOWN:
+            self.reason = UnobservedReason.UNKNOWN_LOCATION
+            return False
+        if location != self.location:
+            self.located_at = position if is_moved or self.location else block.located_at
+            if self.location is not None or self.located_at > self.start:
+                self.reason = UnobservedReason.MOVED
+            self.location = location
+            self.suspects = {key: item for key, item in self.suspects.items() if key == NO_SERVER}
+            self.wrong_reads = [read for read in self.wrong_reads if read.is_located]
+        elif after is not None and after.version:  # the version covers an outage of the queries
+            for read in self.wrong_reads:
+                read.is_located |= read.content > ZEROS
+        return not is_moved
+
+    def record_shortage(self, is_short: bool, now: int, is_continuous: bool) -> None:
+        """Note whether too few servers are listed. `is_continuous` rules out an unseen return."""
+        previous = self.suspects.pop(NO_SERVER, None)
+        if is_short and previous and is_continuous:
+            self.suspects[NO_SERVER] = previous.add_read(self.read_at)
+        elif is_short:
+            self.suspects[NO_SERVER] = Suspect(MISSING, now, self.read_at)
+        if is_short and not self.has_lacked_copy:
+            self.has_lacked_copy = True
+            self.start = self.opened_at = self.suspects[NO_SERVER].since
+
+    def record_copies(
+        self, block: BlockObservation, state: BlockState, wrong: list[WrongCopy], now: int
+    ) -> None:
+        """Replace the suspects by `wrong`. That of an unread copy stays."""
+        previous, changed = self.suspects, state.changed_position
+        self.suspects = {key: previous[key] for key in previous.keys() - block.list_read_servers()}
+        copies, right = zip(block.location.servers, block.contents, strict=True), self.right_reads
+        self.right_reads = {
+            server: (right.get(server, (now,))[0], now)
+            for server, content in copies
+            if content in state.stamps and all(item.server != server for item in wrong)
+        }
+        for server, content, outlasts_writes in wrong:
+            old = previous.get(server)
+            if old and old.content == content and (outlasts_writes or old.since >= changed):
+                self.suspects[server] = old.add_read(self.read_at)
+            else:
+                may_be_new = block.may_move_unseen and content in (ZEROS, MISSING)
+                since = max(changed, now if may_be_new else self.located_at)
+                self.suspects[server] = Suspect(content, since, self.read_at)
+
+    def record_wrong_reads(
+        self, block: BlockObservation, read: ReplicaObservation, servers: list[int], window: int
+    ) -> None:
+        """Keep the reads of the suspects of `servers` that are at least `window` old."""
+        for server in servers:
+            suspect = self.suspects[server]
+            if read.begin >= suspect.since + window and len(self.wrong_reads) < _MAX_WRONG_READS:
+                may_be_move = block.may_move_unseen and suspect.content <= ZEROS
+                is_repeated = suspect.read_count >= (UNVERSIONED_READ_COUNT if may_be_move else 2)
+                times = suspect.since, read.begin, read.end.time
+                is_located = block.location_after is not None
+                self.wrong_reads.append(
+                    SuspectRead(server, suspect.content, *times, is_repeated, is_located)
+                )
+
+    def compute_deadline(self, faults: FaultHistory, window: int, now: int) -> Deadline:
+        """Return the earliest one. A copy that is not listed may be on a server that is healing."""
+        servers = {*self.servers}
+        for fault in faults.iterate_faults(None) if self.has_lacked_copy else ():
+            end = fault.end.latest.time if fault.end else self.start
+            if fault.begin.earliest.time <= self.start <= end + window:
+                servers.update(fault.servers or ())
+        return faults.compute_deadline(
+            Bound.EARLIEST, self.start, window, tuple(sorted(servers)), now, self.opened_at
+        )
+
+    def decide_result(
+        self, faults: FaultHistory, window: int, is_final: bool = False
+    ) -> HealResult | None:
+        """Return None while later records can change the result, unless `is_final`."""
+        if proof := self._find_proof(faults, window):
+            return self._create_result(ObligationResult.VIOLATED, proof.end, proof)
+        now = self.closed_at
+        if now is None or (self.wrong_reads and not is_final):
+            return None
+        if now <= self.start + window:
+            is_timely, is_stalled = True, False
+        else:
+            remaining, is_stalled = self.compute_deadline(faults, window, now)
+            is_timely = remaining >= -compute_resolution(window) and not is_stalled
+        if self.is_overwritten and (self.was_overdue or self.wrong_reads):
+            self.reason = UnobservedReason.OVERWRITTEN
+        elif is_timely and not self.is_overwritten:
+            return self._create_result(ObligationResult.MET, now)
+        elif is_timely or self.is_unfenced:
+            return self._create_result(ObligationResult.SUPERSEDED, now)
+        elif (
+            faults.table.get_watermark(None if self.has_lacked_copy else self.servers) < now
+            and not is_final
+        ):
+            return None
+        elif is_stalled:
+            self.reason = UnobservedReason.STALLED
+        elif self.is_overwritten and self.reason == UnobservedReason.NOT_READ:
+            self.reason = UnobservedReason.OVERWRITTEN
+        return self._create_result(ObligationResult.UNOBSERVED, now)
+
+    def _find_proof(self, faults: FaultHistory, window: int) -> SuspectRead | None:
+        """Consume the wrong reads whose faults are all known."""
+        remaining = []
+        for read in self.wrong_reads:
+            # The store does not say where it will put a missing copy.
+            scope: ServerScope = None if read.server == NO_SERVER else self.servers
+            if faults.table.get_watermark(scope) < read.end:
+                remaining.append(read)
+                continue
+            deadline = faults.compute_deadline(Bound.LATEST, read.since, window, scope, read.end)
+            if deadline.remaining + read.end - read.begin > 0:
+                if scope is None:
+                    self.reason = UnobservedReason.FAULT_ON_OTHER_SERVER
+            elif read.is_repeated and read.is_located:
+                return read
+            else:
+                self.was_overdue, self.reason = True, UnobservedReason.UNCONFIRMED
+                if read.is_repeated:
+                    self.reason = UnobservedReason.UNKNOWN_LOCATION
+                    if self.closed_at is None and all(item.is_located for item in remaining):
+                        remaining.append(read)  # a later query can still confirm it
+        self.wrong_reads = remaining
+        return None
+
+    def _create_result(
+        self, result: ObligationResult, time: int, proof: SuspectRead | None = None
+    ) -> HealResult:
+        is_content = proof is not None and proof.server != NO_SERVER
+        account = AccountName.SAMPLED_WRITES if is_content else self.account
+        return HealResult(account, self.address, result, self.reason, time, proof)

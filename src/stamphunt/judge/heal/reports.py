@@ -1,0 +1,121 @@
+"""What the rule has decided in one shard, and the accounts of all shards together."""
+
+from collections import Counter
+
+from msgspec import Struct
+
+from stamphunt.judge.heal.checker import HealChecker
+from stamphunt.judge.heal.fault_heals import select_worse
+from stamphunt.judge.heal.obligation import HealResult
+from stamphunt.model.obligations import (
+    AccountName,
+    ObligationAccount,
+    ObligationResult,
+    Obligations,
+    UnobservedReason,
+)
+from stamphunt.transport.method import Method
+
+HEAL_ACCOUNTS = AccountName.HEALS, AccountName.SAMPLED_WRITES, AccountName.MISSING_COPIES
+
+
+class HealReport(Struct, frozen=True):
+    continuation_index: int = -1  # of the ObservationPeriod, if there is one
+    is_final: bool = False
+    has_failed: bool = False  # the rule has stopped before the end of the period
+    accounts: Obligations = {}  # of the blocks
+    heal_results: list[tuple[str, HealResult | None]] = []  # from the requested index on
+    open_fault_ids: list[str] = []
+    open_block_count: int = 0
+    is_settled: bool = True  # no result is expected from a further read or fault update
+
+
+# (shard, min_position, the index of the first of `heal_results`)
+GET_HEAL_REPORT: Method[tuple[int, int, int], HealReport] = Method(
+    "judge.get_heal_report", tuple[int, int, int], HealReport
+)
+
+
+def build_report(checker: HealChecker, first_index: int = 0) -> HealReport:
+    state = checker.state
+    if state.period is None:
+        return HealReport()
+    count = len(state.closed_blocks) + len(checker.get_unread_writes())
+    is_settled = not count and all(item.is_unfenced for item in state.open_blocks.values())
+    is_settled &= all(
+        item.sampled_at is not None or item.fault.end is None or item.is_superseded(state.faults)
+        for item in state.fault_heals.values()
+    )
+    has_failed = state.failure == UnobservedReason.CHECKER_ERROR
+    return HealReport(
+        state.period.continuation_index,
+        not state.period.is_open,
+        has_failed,
+        dict(state.accounts),
+        state.heal_results[first_index:],
+        list(state.fault_heals),
+        count + len(state.open_blocks),
+        is_settled or has_failed,
+    )
+
+
+class HealTotals:
+    """Adds up the successive reports of every shard for one ObservationPeriod."""
+
+    def __init__(self, shard_count: int, continuation_index: int) -> None:
+        self._continuation_index = continuation_index
+        self._heals = ObligationAccount()
+        self._partial: dict[str, HealResult | None] = {}  # faults that some shards have decided
+        self._shard_counts: Counter[str] = Counter()
+        self.reports = [HealReport() for _ in range(shard_count)]
+        self.next_indexes = [0] * shard_count
+
+    def add_report(self, shard: int, report: HealReport) -> None:
+        """`report` begins at `next_indexes[shard]`."""
+        if report.continuation_index != self._continuation_index:
+            return
+        self.reports[shard] = report
+        self.next_indexes[shard] += len(report.heal_results)
+        for key, result in report.heal_results:
+            self._partial[key] = select_worse(self._partial.get(key), result)
+            self._shard_counts[key] += 1
+            if self._shard_counts[key] == len(self.reports):
+                del self._shard_counts[key]
+                self._heals += _count_result(self._partial.pop(key))
+
+    def compute_accounts(self, is_final: bool) -> Obligations:
+        """With `is_final`, what a shard has not decided is UNOBSERVED."""
+        accounts = {
+            name: sum((item.accounts.get(name, _EMPTY) for item in self.reports), _EMPTY)
+            for name in HEAL_ACCOUNTS
+        } | {AccountName.HEALS: self._heals}
+        if not is_final:
+            return accounts
+        unobserved, reason = ObligationResult.UNOBSERVED, UnobservedReason.CHECKER_ERROR
+        broken = [item for item in self.reports if item.has_failed or not item.is_final]
+        count = sum(max(item.open_block_count, 1) for item in broken)
+        accounts[AccountName.SAMPLED_WRITES] += ObligationAccount.from_result(
+            unobserved, count, reason
+        )
+        keys = {*self._partial, *(key for item in broken for key in item.open_fault_ids)}
+        for key in keys or [""] * bool(broken):  # such a shard may have missed any fault
+            undecided = HealResult(AccountName.HEALS, key, unobserved, reason)
+            worst = select_worse(self._partial.get(key), undecided)
+            accounts[AccountName.HEALS] += _count_result(worst)
+        return accounts
+
+
+_EMPTY = ObligationAccount()
+
+
+def _count_result(result: HealResult | None) -> ObligationAccount:
+    return ObligationAccount.from_result(result.result, 1, result.reason) if result else _EMPTY
+
+
+def sum_reports(reports: list[HealReport], continuation_index: int) -> Obligations:
+    """Return the final accounts of whole reports, or none if the run had no period."""
+    totals = HealTotals(len(reports), continuation_index)
+    for shard, report in enumerate(reports):
+        totals.add_report(shard, report)
+    has_period = any(report.continuation_index == continuation_index for report in reports)
+    return totals.compute_accounts(is_final=True) if has_period else {}
