@@ -27,3 +27,8 @@ finding. Zeros or an old stamp under a new checksum still give two.
 **Test.** `test_findings_are_the_copies_that_moosefs_does_not_serve` damages six copies, one of them harmlessly, and
 requires the findings to equal the copies that a restarted chunkserver refuses. Its first form also damaged the probe
 file, which a run that has already failed does not audit.
+It also set a checksum beyond the end as the harmless change. MooseFS 3.0.117 served that copy, and 4.57.5 did not, and
+the findings agreed with each. That case is now only in the unit test.
+
+**No false finding** came from these checks in two runs under generated outages of chunkservers, of 150 s and of 100 s with
+scripted files, nor in one with scripted files on 4.57.5.

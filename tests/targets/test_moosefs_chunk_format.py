@@ -137,7 +137,7 @@ def test_findings_are_the_copies_that_moosefs_does_not_serve(request, tmp_path):
         directory / "f1": {8: b"X"},
         directory / "f2": {16: b"X"},
         directory / "f3": {4096: bytes(4)},
-        directory / "f4": {20: b"unused", 8188: b"past"},
+        directory / "f4": {20: b"unused"},
         scripted_path: {4096: bytes(4)},
     }
     for path, change in changes.items():
