@@ -182,6 +182,10 @@ class Auditor:
                 progress.waiting_for = audit.describe_wait()
         if (audit := self._repetition) and audit.end_seconds is not None and not audit.is_complete:
             self._set_replica_counts(progress, audit.count_blocks())
+        # Blocks are also pending if they were compared, but that is not confirmed or is repeated.
+        audits = filter(None, (self._final, self._probe_audit, self._repetition))
+        blocked_count = sum(item.count_blocked_copies() for item in audits)
+        progress.replica_blocks_pending = max(progress.replica_blocks_pending, blocked_count)
         return progress
 
     def _get_fault_times(self) -> tuple[float, float]:

@@ -4,12 +4,14 @@ import asyncio
 import threading
 import time
 
+import numpy as np
 import pytest
 from msgspec import structs
 
 from stamphunt.audit.expected import service as expected
 from stamphunt.audit.scanner import readback
 from stamphunt.audit.scheduler import sweep
+from stamphunt.audit.scope import Ranges
 from stamphunt.audit.timeouts import HOST_LOSS_SECONDS
 from stamphunt.judge.judge import Judge
 from stamphunt.model.layout import make_address
@@ -68,6 +70,19 @@ async def test_absent_server_is_named_and_holds_up_no_other_set(tmp_path, cause)
     assert progress.replica_blocks_pending == 1536
     assert progress.blocks_read_back == 256  # no client may touch the file that is not compared
     assert cluster.list_findings() == [("replica_mismatch", make_address(1, 7), [3])]
+
+
+async def test_blocks_that_are_pending_after_the_closing_probes_are_counted(tmp_path):
+    async with start_cluster(tmp_path) as cluster:
+        assert (await cluster.run_final()).replica_blocks_pending == 0
+        cluster.stop_process("scanner-1")
+        cluster.start_task(
+            cluster.auditor.audit_probed_ranges(Ranges.from_addresses(np.array([7])))
+        )
+        await wait_until(lambda: cluster.auditor.get_progress().pending_reasons)
+        progress = cluster.auditor.get_progress()
+    (reason,) = progress.pending_reasons
+    assert f" {progress.replica_blocks_pending:,} replica blocks are pending" in reason
 
 
 async def test_crash_that_is_not_yet_in_the_timeline_causes_no_finding(tmp_path):

@@ -160,7 +160,12 @@ class FinalAudit:
             problems[_MAX_REASONS:] = [more]
         return reasons + problems
 
-    def _list_problems(self) -> list[str]:
+    def count_blocked_copies(self) -> int:
+        """Return the number of replica blocks that `get_pending_reasons` calls pending."""
+        counts = self._count_blocks_by_problem()
+        return sum(count for (is_read_back, _), count in counts.items() if not is_read_back)
+
+    def _count_blocks_by_problem(self) -> Counter[tuple[bool, str]]:
         counts: Counter[tuple[bool, str]] = Counter()
         for part in self._running_parts.values():
             for sweep in part.sweeps:
@@ -170,8 +175,11 @@ class FinalAudit:
                     pending = sweep.cursors.total_count - sweep.count_finished_blocks()
                     pending = pending or sweep.cursors.total_count  # compared, but not confirmed
                     counts[is_read_back, sweep.problem] += pending * copy_count
+        return counts
+
+    def _list_problems(self) -> list[str]:
         problems = []
-        for (is_read_back, problem), count in sorted(counts.items()):
+        for (is_read_back, problem), count in sorted(self._count_blocks_by_problem().items()):
             subject = "blocks were not read back" if is_read_back else "replica blocks are pending"
             problems.append(f"{count:,} {subject}: {problem}")
         file_problems = self._client_files.problems.values() if self._client_files else []
