@@ -1,12 +1,10 @@
 """Evidence that must not give a plain `pass`."""
 
-import numpy as np
 import pytest
 from msgspec import structs
 
-from stamphunt.audit.evidence import reporter
 from stamphunt.coordinator.warnings import describe_unconfirmed_faults, describe_weak_settings
-from stamphunt.findings.ledger import BriefFindings, FindingLedger
+from stamphunt.findings.ledger import FindingLedger
 from stamphunt.findings.verdict import count_planned_writes, decide_verdict
 from stamphunt.model.accounting import Account, Accounting, UncheckedReason
 from stamphunt.model.content import PREFILL_STAMP, make_stamp
@@ -27,6 +25,7 @@ from stamphunt.model.records import RecordKind
 from stamphunt.model.scenario import Contract, Phase, Scenario, Waiver, WorkloadSettings
 from stamphunt.model.timeline import FaultEvent
 from tests.support.audit import start_cluster
+from tests.support.finding_notes import decode_counted_finding
 from tests.support.nodes import create_spec
 
 SPEC = create_spec([])
@@ -197,19 +196,12 @@ def test_waiver_covers_no_finding_that_may_have_another_kind(
     waived_kinds, source, content, expected
 ):
     ledger = create_ledger(waived_kinds)
-    ledger.add_brief(BriefFindings(waived_kinds[0], source, [], np.array([7]), np.array([content])))
+    ledger.add_table(decode_counted_finding(waived_kinds[0], source, content), {})
     assert get_outcome(ledger) == expected
 
 
-@pytest.mark.parametrize(
-    ("has_refused_write", "lookup_seconds", "expected"),
-    [(False, 600, "pass"), (True, 600, "fail"), (True, 0, "inconclusive")],
-)
-async def test_waiver_hides_no_refused_write_after_a_lookup_timeout(
-    tmp_path, monkeypatch, has_refused_write, lookup_seconds, expected
-):
-    monkeypatch.setattr(reporter, "_FINDINGS_PER_STEP", 1)
-    monkeypatch.setattr(reporter, "_LOOKUP_SECONDS", lookup_seconds)
+@pytest.mark.parametrize(("has_refused_write", "expected"), [(False, "pass"), (True, "fail")])
+async def test_waiver_hides_no_refused_write(tmp_path, has_refused_write, expected):
     async with start_cluster(tmp_path) as cluster:
         await cluster.write(7)
         await cluster.write(7, servers=[1, 2])

@@ -12,6 +12,7 @@ from tests.independent.waivers.test_waivers_with_partial_evidence import (
     create_script_finding,
 )
 from tests.support.audit import start_cluster
+from tests.support.finding_notes import read_journaled_table
 
 ENDED_KILL = structs.replace(KILL, end_seconds=1.0)
 
@@ -19,6 +20,12 @@ ENDED_KILL = structs.replace(KILL, end_seconds=1.0)
 def create_finding(offset, source="audit", faults=(ENDED_KILL,)):
     finding = create_script_finding(source, offset, list(faults))
     return structs.replace(finding, script_begin_seconds=0.5)
+
+
+async def list_inherited_actions(cluster):
+    """Return those of the last journaled observation."""
+    table = await read_journaled_table(cluster.history)
+    return list(table.get_facts(len(table) - 1).inherited_actions)
 
 
 async def list_verified_waivers(directory, run_findings, verified_finding):
@@ -84,7 +91,7 @@ async def test_copy_digests_limit_a_waiver_until_a_run_reports_other_damage(
             await create_collector(cluster, 1).report([create_digest_finding(*later_finding)], [])
         finding = create_digest_finding(digest, faults=[])
         await create_collector(cluster, 2).report([finding], [])
-    assert finding.inherited_actions == expected
+        assert await list_inherited_actions(cluster) == expected
 
 
 @pytest.mark.parametrize(
@@ -107,7 +114,7 @@ async def test_read_back_of_a_second_wrong_copy_inherits_the_action(
         )
         finding.script.copy_digests = [1] if is_explained else []
         await create_collector(cluster, 1).report([finding], [])
-    assert finding.inherited_actions == (expected if is_explained else [])
+        assert await list_inherited_actions(cluster) == (expected if is_explained else [])
 
 
 @pytest.mark.parametrize(

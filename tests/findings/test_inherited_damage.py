@@ -1,13 +1,11 @@
 """Which findings of a continuation show damage that an earlier run's fault caused."""
 
-from unittest.mock import Mock
-
 import pytest
 from msgspec import structs
 
 from stamphunt.findings.inherited_damage import InheritedDamage, RemainingDamage
-from stamphunt.findings.ledger import summarize_finding
-from stamphunt.model.findings import FindingKind, ReplicaEvidence, Stamp
+from stamphunt.findings.table import FindingTable
+from stamphunt.model.findings import FindingKind, ReplicaEvidence, ScriptEvidence, Stamp
 from stamphunt.model.scenario import Waiver
 from stamphunt.targets.control_protocol import PROBE_WRITER
 from tests.findings.test_ledger import make_finding
@@ -15,6 +13,20 @@ from tests.findings.test_ledger import make_finding
 WAIVERS = [Waiver(kind=FindingKind.LOST_WRITE, reason="known", action="kill")]
 FINDING = make_finding(7, FindingKind.REPLICA_MISMATCH)
 EARLIER = structs.replace(FINDING, continuation_index=0, inherited_actions=["kill"])
+SCRIPT = ScriptEvidence(offset=0, length=1, synced_step=1, steps=[])
+
+
+def create_table(*findings):
+    return FindingTable.from_findings(findings)
+
+
+def create_row(finding):
+    return next(create_table(finding).iterate_rows())
+
+
+def get_statement(damage, finding):
+    is_known = damage.select_known(create_table(finding)).item()
+    return is_known, damage.list_actions(create_row(finding))
 
 
 def set_wrong_servers(finding, names):
@@ -25,8 +37,8 @@ def set_wrong_servers(finding, names):
 def list_actions(earlier_findings, finding):
     damage = InheritedDamage(WAIVERS, 1)
     for earlier in earlier_findings:
-        damage.add_finding(earlier)
-    return damage.list_actions(finding)
+        damage.add_table(create_table(earlier))
+    return damage.list_actions(create_row(finding))
 
 
 @pytest.mark.parametrize(
@@ -71,48 +83,46 @@ def test_rewritten_probe_block_inherits_no_action(sequence, expected):
 def test_verified_repair_of_one_replica_ends_its_waiver(servers, is_known):
     earlier, later = set_wrong_servers(EARLIER, "ab"), set_wrong_servers(FINDING, servers)
     first, second = InheritedDamage(WAIVERS, 0), InheritedDamage(WAIVERS, 1)
-    first.add_known_damage(summarize_finding(earlier))
-    second.remaining = first.compute_remaining([set_wrong_servers(EARLIER, "a")])
-    second.add_finding(earlier)
-    second.add_known_damage(summarize_finding(earlier))
-    assert (second.is_known(later), second.list_actions(later)) == (is_known, ["kill"] * is_known)
+    first.add_known_damage(create_table(earlier))
+    second.remaining = first.compute_remaining([create_row(set_wrong_servers(EARLIER, "a"))])
+    second.add_table(create_table(earlier))
+    second.add_known_damage(create_table(earlier))
+    assert get_statement(second, later) == (is_known, ["kill"] * is_known)
 
 
-@pytest.mark.parametrize("is_counted", [False, True])
 @pytest.mark.parametrize(
     ("missing_servers", "is_known"),
     [(["a"], True), (["a", "ab"], True), (["b"], False), (["", "a"], False), (["b", "a"], False)],
 )
-def test_missing_replica_neither_ends_nor_restores_a_waiver(missing_servers, is_known, is_counted):
+def test_missing_replica_neither_ends_nor_restores_a_waiver(missing_servers, is_known):
     """`missing_servers` has one entry for each verification."""
 
     def load_damage(remaining):
         damage, earlier = InheritedDamage(WAIVERS, 1), set_wrong_servers(EARLIER, "a")
         damage.remaining = remaining
-        damage.add_finding(earlier)
-        damage.add_known_damage(summarize_finding(earlier))
+        damage.add_table(create_table(earlier))
+        damage.add_known_damage(create_table(earlier))
         return damage
 
     damage = load_damage(RemainingDamage())
     missing = structs.replace(FINDING, kind=FindingKind.MISSING_REPLICA, content=9)
     for servers in missing_servers:
         findings = [set_wrong_servers(missing, servers)] if servers else []
-        arguments = ([], map(summarize_finding, findings)) if is_counted else (findings, [])
-        damage = load_damage(damage.compute_remaining(*arguments))
+        damage = load_damage(damage.compute_remaining(map(create_row, findings)))
     later = set_wrong_servers(FINDING, "a")
-    assert (damage.is_known(later), damage.list_actions(later)) == (is_known, ["kill"] * is_known)
+    assert get_statement(damage, later) == (is_known, ["kill"] * is_known)
 
 
 def test_scripted_file_inherits_an_action_at_another_offset():
     earlier, later = (
-        structs.replace(item, script=Mock(), expected_stamps=[Stamp(8000001, step)])
+        structs.replace(item, script=SCRIPT, expected_stamps=[Stamp(8000001, step)])
         for item, step in [(EARLIER, 9), (FINDING, 2)]
     )
     earlier.source = "read"
     assert list_actions([earlier], later) == ["kill"]
     damage = InheritedDamage(WAIVERS, 1)
-    damage.add_finding(earlier)
-    damage.add_finding(structs.replace(earlier, continuation_index=1), is_imported=True)
-    assert damage.list_actions(later) == []
+    damage.add_table(create_table(earlier))
+    damage.add_table(create_table(structs.replace(earlier, continuation_index=1)), is_imported=True)
+    assert damage.list_actions(create_row(later)) == []
     later.replicas = [ReplicaEvidence(server="server-1", state="wrong")]
     assert list_actions([earlier], later) == []

@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 from msgspec import json, structs
 
-from stamphunt.findings.ledger import BriefFindings, FindingLedger
+from stamphunt.findings.ledger import FindingLedger
 from stamphunt.findings.pair_set import PairSet
+from stamphunt.findings.table import FindingTable, extract_facts
 from stamphunt.findings.violations import build_finding
 from stamphunt.judge.results import Violation
 from stamphunt.model.findings import Finding, FindingKind, ReplicaEvidence, describe_unclassified
@@ -23,6 +24,11 @@ def make_finding(address, kind=FindingKind.LOST_WRITE, server="server-0"):
     return structs.replace(
         TEMPLATE, address=address, kind=kind, source="audit", replicas=replicas, may_be_lost=False
     )
+
+
+def make_table(kind, addresses):
+    facts, addresses = extract_facts(make_finding(0, kind)), np.array(addresses)
+    return FindingTable.from_facts(facts, addresses, np.zeros_like(addresses))
 
 
 def test_pair_set_equals_a_python_set():
@@ -43,9 +49,8 @@ def test_millions_of_findings_are_counted_exactly_in_bounded_memory():
     tracemalloc.start()
     try:
         for start in [*range(0, 2_000_000, 100_000), 50_000, 1_950_000]:
-            addresses = np.arange(start, start + 100_000)
-            ledger.add_brief(
-                BriefFindings(FindingKind.CORRUPT_BLOCK, "audit", [], addresses, ~addresses)
+            ledger.add_table(
+                make_table(FindingKind.CORRUPT_BLOCK, range(start, start + 100_000)), {}
             )
         resident_bytes = tracemalloc.get_traced_memory()[0]
     finally:
@@ -69,9 +74,9 @@ def test_frequent_cause_leaves_capacity_for_a_new_one(tmp_path):
         ledger.add_finding(make_finding(address))
     assert ledger.count == 500
     assert len(ledger.findings) * (2 << 20) <= 256 << 20
-    assert ledger.get_detail_capacity(FindingKind.LOST_WRITE, "audit", ["server-0"]) == 0
-    assert ledger.get_detail_capacity(FindingKind.LOST_WRITE, "audit", []) == 0
-    assert ledger.get_detail_capacity(FindingKind.LOST_WRITE, "audit", ["server-1"]) > 0
+    sample_count = len(ledger.findings)
+    ledger.add_finding(make_finding(501))
+    assert len(ledger.findings) == sample_count
     rare = make_finding(500, server="server-1")
     ledger.add_finding(rare)
     ledger.write_jsonl(tmp_path / "findings.jsonl")
@@ -80,9 +85,19 @@ def test_frequent_cause_leaves_capacity_for_a_new_one(tmp_path):
     )
 
 
-def make_brief(kind, addresses, source="audit", servers=("server-0",)):
-    addresses = np.array(addresses)
-    return BriefFindings(kind, source, list(servers), addresses, np.zeros_like(addresses))
+def test_full_sample_has_room_for_an_unwaived_finding_and_for_each_new_signature():
+    waivers = [Waiver(kind=FindingKind.LOST_WRITE, reason="known", pattern="^A read")]
+    ledger = FindingLedger(structs.replace(LAYOUT, block_size=1 << 20), waivers)
+    for address in range(200):
+        ledger.add_finding(make_finding(address))
+    for address in range(200, 220):
+        ledger.add_finding(structs.replace(make_finding(address), summary="another defect"))
+    assert sum(item.waiver is None for item in ledger.findings) == 20
+    for address in range(220, 500):  # each server has its own share, until none is left
+        ledger.add_finding(make_finding(address, server=f"server-{address}"))
+    assert 499 not in [item.address for item in ledger.findings]
+    ledger.add_finding(make_finding(500, FindingKind.TORN_BLOCK))
+    assert ledger.findings[-1].address == 500
 
 
 def list_groups(ledger):
@@ -97,7 +112,7 @@ def test_proven_loss_replaces_a_stale_read_that_may_be_lost():
     assert "may be lost_write" in describe_unclassified(ledger.get_groups())[0]
 
     for _ in range(2):
-        ledger.add_brief(make_brief(FindingKind.LOST_WRITE, [2, 3, 4]))
+        ledger.add_table(make_table(FindingKind.LOST_WRITE, [2, 3, 4]), {})
         ledger.add_finding(structs.replace(TEMPLATE, address=4))
     assert list_groups(ledger) == [("lost_write", 3, 0), ("stale_read", 1, 1)]
     assert (ledger.count, ledger.waived_count) == (4, 1)
@@ -109,9 +124,9 @@ def test_proven_loss_replaces_a_stale_read_that_may_be_lost():
 def test_late_heal_replaces_the_mismatch_of_the_same_servers(kind):
     ledger = FindingLedger(LAYOUT)
     ledger.add_finding(make_finding(1, kind))
-    ledger.add_brief(make_brief(kind, [2]))
+    ledger.add_table(make_table(kind, [2]), {})
     ledger.add_finding(make_finding(3, kind, "server-1"))
-    ledger.add_brief(make_brief(FindingKind.LATE_HEAL, [1, 2, 3]))
+    ledger.add_table(make_table(FindingKind.LATE_HEAL, [1, 2, 3]), {})
     assert not ledger.add_finding(make_finding(1, kind))
     assert list_groups(ledger) == [("late_heal", 3, 0), (kind, 1, 0)]
     assert [finding.address for finding in ledger.findings] == [3]

@@ -3,13 +3,12 @@
 import tomllib
 from types import SimpleNamespace
 
-import numpy as np
 import pytest
 from msgspec import structs
 
 from stamphunt.audit.files.inspection import ScriptInspection
 from stamphunt.audit.files.reporter import FileReporter
-from stamphunt.findings.ledger import BriefFindings, FindingLedger
+from stamphunt.findings.ledger import FindingLedger
 from stamphunt.findings.verdict import decide_verdict
 from stamphunt.judge.files.entries import (
     FileAnswer,
@@ -30,6 +29,7 @@ from stamphunt.model.scenario import Waiver
 from stamphunt.model.scenario_file import convert_scenario
 from stamphunt.model.scripted_files import ScriptEvidence, StepRecord
 from stamphunt.targets.registry import load_adapter
+from tests.support.finding_notes import decode_counted_finding
 from tests.support.namespaces import REPOSITORY
 from tests.support.nodes import create_spec
 from tests.support.runs import Run, run_command
@@ -114,9 +114,9 @@ def test_stale_read_is_no_final_failure_while_a_waived_loss_can_replace_it():
     assert ledger.has_final_failure()
 
 
-def test_finding_without_detail_cannot_be_attributed():
+def test_finding_that_format_2_only_counted_cannot_be_attributed():
     ledger = FindingLedger(SPEC.layout, WAIVERS)
-    ledger.add_brief(BriefFindings(LOST, "read", [], np.array([7]), np.array([0])))
+    ledger.add_table(decode_counted_finding(LOST, "read", 0), {})
     assert get_outcome(ledger) == "inconclusive"
 
 

@@ -8,8 +8,10 @@ import pytest
 from msgspec import msgpack
 
 from stamphunt.archive.saved import check_saved_run
+from stamphunt.findings import collector
+from stamphunt.findings.batch import FindingBatch
 from stamphunt.findings.collector import FindingCollector
-from stamphunt.findings.ledger import BriefFindings
+from stamphunt.findings.table import FindingFacts, FindingTable
 from stamphunt.findings.violations import build_finding
 from stamphunt.journal.blobs import KEY_PREFIX
 from stamphunt.judge import protocol
@@ -18,6 +20,7 @@ from stamphunt.model.content import split_stamp
 from stamphunt.model.findings import FindingKind, ReplicaEvidence, Stamp
 from stamphunt.model.layout import make_address
 from stamphunt.model.records import RecordKind, make_control_record
+from stamphunt.model.signature import Signature
 from stamphunt.runtime.disk import QUOTA_FILE
 from stamphunt.transport.method import RemoteError
 from tests.support.archives import save_history
@@ -233,21 +236,24 @@ class CountingInvestigator:
     def __init__(self, layout, limit=None):
         self.layout, self.limit = layout, limit
         self.addresses = []
-        self.active_count = self.max_active_count = 0
 
-    async def investigate(self, violation):
-        self.addresses.append(violation.address)
-        self.active_count += 1
-        self.max_active_count = max(self.max_active_count, self.active_count)
+    async def investigate(self, violations):
+        self.addresses += [item.address for item in violations]
         await asyncio.sleep(0 if self.limit is None or len(self.addresses) <= self.limit else 3600)
-        self.active_count -= 1
-        finding = build_finding(self.layout, violation)
-        finding.kind = FindingKind.LATE_WRITE
-        finding.replicas = [ReplicaEvidence(server="server-1", state="wrong")]
-        return finding
+        findings = [build_finding(self.layout, item) for item in violations]
+        for finding in findings:
+            finding.kind = FindingKind.LATE_WRITE
+            finding.replicas = [ReplicaEvidence(server="server-1", state="wrong")]
+        return FindingBatch.from_findings(findings)
 
 
-async def test_restarted_collector_and_saved_run_have_the_same_findings(tmp_path):
+def create_table(kind, addresses, contents):
+    facts = FindingFacts(Signature(kind=kind, source="audit"))
+    return FindingTable.from_facts(facts, addresses, contents)
+
+
+async def test_restarted_collector_and_saved_run_have_the_same_findings(tmp_path, monkeypatch):
+    monkeypatch.setattr(collector, "_MAX_BATCH_VIOLATIONS", 256)
     async with HistoryCluster(tmp_path) as cluster:
         layout, history = cluster.spec.layout, cluster.history
         recorder = Recorder(layout)
@@ -262,8 +268,8 @@ async def test_restarted_collector_and_saved_run_have_the_same_findings(tmp_path
         first = create_collector(CountingInvestigator(layout, limit=300))
         task = asyncio.create_task(first.run())
         addresses = np.arange(60_000) % 15_000 + (np.arange(60_000) // 15_000 << 40)
-        brief = BriefFindings(FindingKind.CORRUPT_BLOCK, "audit", ["s"], addresses, ~addresses)
-        await first.report([], [brief, brief])
+        table = create_table(FindingKind.CORRUPT_BLOCK, addresses, ~addresses)
+        await first.report([], [table, table])
         await wait_until(lambda: first.ledger.findings)
         task.cancel()
 
@@ -276,8 +282,10 @@ async def test_restarted_collector_and_saved_run_have_the_same_findings(tmp_path
         await second.wait_until_caught_up(await cluster.commit(recorder))
         assert second.ledger.count == 76_600
         assert len(second.ledger.findings) == 9000
-        assert len(investigator.addresses) < 10_000
-        assert investigator.max_active_count <= 32
+        assert {group.kind for group in second.ledger.get_groups()} == {
+            "corrupt_block",
+            "late_write",
+        }
         task.cancel()
 
         investigator = CountingInvestigator(layout)
@@ -290,9 +298,7 @@ async def test_restarted_collector_and_saved_run_have_the_same_findings(tmp_path
         assert third.ledger.get_sorted_findings() == second.ledger.get_sorted_findings()
 
         verifying = create_collector(investigator, note_directory=tmp_path / "notes")
-        await verifying.report(
-            [], [BriefFindings(FindingKind.TORN_BLOCK, "audit", [], addresses, addresses)]
-        )
+        await verifying.report([], [create_table(FindingKind.TORN_BLOCK, addresses, addresses)])
         assert verifying.ledger.count == 60_000
         restarted = create_collector(investigator, note_directory=tmp_path / "notes")
         assert restarted.ledger.get_groups() == verifying.ledger.get_groups()

@@ -13,10 +13,9 @@ from stamphunt.archive.jsonl_converter import Problem
 from stamphunt.archive.jsonl_reader import EventReader, format_value
 from stamphunt.archive.pair_map import create_map, reserve_entries
 from stamphunt.archive.pipeline import map_in_thread
-from stamphunt.findings.ledger import MAX_DETAILED_FINDINGS
-from stamphunt.findings.notes import summarize_violations
 from stamphunt.findings.pair_set import PairSet
-from stamphunt.findings.violations import summarize_violation
+from stamphunt.findings.sample import MAX_DETAILED_FINDINGS
+from stamphunt.findings.violations import list_violation_pairs, summarize_violation
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.results import Violation
 from stamphunt.model.arrays import Int64Array, RecordArray
@@ -136,8 +135,7 @@ class _HistoryChecker:
                 violation.kind = columns.get_defect_kind(defect)
             by_kind[violation.kind].append(violation)
         for kind, violations in by_kind.items():
-            brief = summarize_violations(violations)
-            indexes = np.flatnonzero(self._keys[kind].add(brief.addresses, brief.contents))
+            indexes = np.flatnonzero(self._keys[kind].add(*list_violation_pairs(violations)))
             self._counts[kind] += len(indexes)
             for index in indexes[: MAX_DETAILED_FINDINGS - len(self._details)].tolist():
                 event = events[sources[violations[index].position - start]]

@@ -13,11 +13,12 @@ from stamphunt.archive.export import export_history
 from stamphunt.archive.replay import replay_shards
 from stamphunt.archive.saved_shard import open_saved_run
 from stamphunt.archive.script_logs import SavedScriptLogs
-from stamphunt.findings.ledger import FindingLedger, summarize_finding
-from stamphunt.findings.notes import decode_note, partition_violations, summarize_violations
+from stamphunt.findings.ledger import FindingLedger
+from stamphunt.findings.notes import decode_note, split_into_notes
 from stamphunt.findings.pair_set import PairSet
+from stamphunt.findings.table import FindingTable
 from stamphunt.findings.verdict import decide_verdict
-from stamphunt.findings.violations import build_finding
+from stamphunt.findings.violations import build_finding, list_violation_pairs
 from stamphunt.judge.events import EventLog
 from stamphunt.judge.heal.reports import sum_reports
 from stamphunt.judge.results import Note, Violation
@@ -71,7 +72,8 @@ def check_saved_run(run_directory: Path, consistency: Consistency | None = None)
     evidence = _load_evidence(run_directory, spec)
     if evidence.command == "verify":  # of a continuation that then started no load
         for path in sorted((run_directory / VERIFY_NOTES_DIRECTORY).glob("*.note")):
-            decode_note(path.read_bytes()).add_to_ledger(ledger)
+            note = decode_note(path.read_bytes())
+            ledger.add_table(note.table, note.samples)
     operation_count = sum(replay.operation_count for replay in replays)
     gaps = [gap for replay in replays for gap in replay.evidence_gaps]
     gaps += script_logs.gaps.values()
@@ -115,21 +117,19 @@ def _merge_notes(ledger: FindingLedger, events: EventLog, is_same_contract: bool
     """
     repeated, noted = PairSet(), PairSet()
     if not is_same_contract:
-        for summary in map(summarize_violations, _iterate_violations(events)):
-            repeated.add(summary.addresses, summary.contents)
+        for violations in _iterate_violations(events):
+            repeated.add(*list_violation_pairs(violations))
     for batch in events.iterate_batches():
         for note in (decode_note(event.data) for event in batch if isinstance(event, Note)):
-            entries = [(summarize_finding(item), item) for item in note.findings]
-            for brief, finding in (*entries, *((item, None) for item in note.brief)):
-                if brief.source == "read":
-                    noted.add(brief.addresses, brief.contents)
-                    if not is_same_contract:
-                        is_repeated = repeated.select_present(brief.addresses, brief.contents)
-                        brief = brief.select_entries(is_repeated)
-                if finding is None:
-                    ledger.add_brief(brief)
-                elif len(brief.addresses):
-                    ledger.add_finding(finding, is_admitted=True)
+            table = note.table
+            is_read = np.array([item.source == "read" for item in table.facts], np.bool_)
+            is_read = is_read[table.facts_indexes]
+            noted.add(table.addresses[is_read], table.contents[is_read])
+            noted.add(*np.array(note.duplicates, np.int64).reshape(-1, 2).T)
+            is_repeated = repeated.select_present(table.addresses, table.contents)
+            rows = np.flatnonzero(~is_read | is_repeated | is_same_contract)
+            for part in split_into_notes(table, note.samples, rows):
+                ledger.add_table(part.table, part.samples)
     return noted
 
 
@@ -137,13 +137,13 @@ def _merge_violations(
     layout: Layout, ledger: FindingLedger, events: EventLog, noted: PairSet
 ) -> None:
     for violations in _iterate_violations(events):
-        summary = summarize_violations(violations)
-        indexes = np.flatnonzero(~noted.select_present(summary.addresses, summary.contents))
-        detailed, brief = partition_violations(ledger, (violations[i] for i in indexes.tolist()))
-        for violation in detailed:
-            ledger.add_finding(build_finding(layout, violation))
-        for item in brief:
-            ledger.add_brief(item)
+        is_noted = noted.select_present(*list_violation_pairs(violations))
+        violations = [violations[index] for index in np.flatnonzero(~is_noted).tolist()]
+        table = FindingTable.from_findings(
+            [build_finding(layout, item, is_sample=False) for item in violations]
+        )
+        rows = ledger.admit_samples(table)
+        ledger.add_table(table, {row: build_finding(layout, violations[row]) for row in rows})
 
 
 def _load_evidence(run_directory: Path, spec: RunSpec) -> RunEvidence:

@@ -3,9 +3,11 @@
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+import numpy as np
+
 from stamphunt.archive.saved_shard import HISTORY_DIRECTORY
 from stamphunt.archive.service import ArchiveError
-from stamphunt.findings.ledger import FindingLedger, summarize_finding
+from stamphunt.findings.ledger import FindingLedger
 from stamphunt.findings.scripted_files import build_file_finding
 from stamphunt.findings.waivers import WaiverState
 from stamphunt.journal.archive import Archive, write_archive
@@ -44,12 +46,9 @@ async def save_script_log(
 
 def _is_reported(ledger: FindingLedger, finding: Finding) -> bool:
     """The run knew the replicas and the faults, which decide the kind and the waiver."""
-    brief, kinds = summarize_finding(finding), [finding.kind]
+    pair, kinds = (np.array([finding.address]), np.array([finding.content])), [finding.kind]
     kinds += [FindingKind.LOST_WRITE] * (finding.kind == FindingKind.STALE_READ)
-    return not all(
-        ledger.select_new(kind, brief.addresses, brief.contents, min(WaiverState), 0).all()
-        for kind in kinds
-    )
+    return not all(ledger.select_new(kind, *pair, min(WaiverState), 0).all() for kind in kinds)
 
 
 class SavedScriptLogs:

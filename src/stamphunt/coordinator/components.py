@@ -16,8 +16,6 @@ from stamphunt.findings.collector import FindingCollector
 from stamphunt.findings.content_changes import ContentChangeFilter
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge.client import HistoryClient
-from stamphunt.judge.results import Violation
-from stamphunt.model.findings import Finding
 from stamphunt.model.output_files import VERIFY_NOTES_DIRECTORY
 from stamphunt.runtime.context import NodeContext
 from stamphunt.targets.control import TargetControl
@@ -41,10 +39,7 @@ class Components:
         self.recorder = LoadRecorder(context, timeline, self.watchdog)
         investigator = Investigator(context, history, timeline)
         self.reply_times = ReplyTimes(context, timeline)
-
-        async def investigate(violation: Violation) -> Finding:
-            return self.reply_times.add_reply_time(await investigator.investigate(violation))
-
+        investigator.add_times = self.reply_times.add_times
         self.content_changes = ContentChangeFilter(
             context, history, timeline, investigator.get_servers
         )
@@ -52,7 +47,7 @@ class Components:
             context,
             history,
             journal,
-            investigate,
+            investigator.investigate,
             context.machine_directory / VERIFY_NOTES_DIRECTORY if is_verify else None,
             self.content_changes,
         )

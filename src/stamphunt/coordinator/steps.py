@@ -177,9 +177,7 @@ class StepRunner:
                 async with run_in_background(components.heal_accounts.run()):
                     await components.watchdog.run()
             case Activity.FAULTS_AND_FINDINGS:
-                positions = record_healed_positions(
-                    self._context.spec.scenario, components.timeline, components.history
-                )
+                positions = record_healed_positions(components.timeline, components.history)
                 samples = components.reply_times.sample_clocks()
                 async with run_in_background(components.collector.run(), positions, samples):
                     await components.injector.run()

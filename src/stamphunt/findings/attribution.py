@@ -2,9 +2,40 @@
 
 from collections import defaultdict
 
-from stamphunt.model.content import FIRST_CLIENT_WRITER
+from stamphunt.model.content import FIRST_CLIENT_WRITER, split_stamp
 from stamphunt.model.fault_event import FaultEvent
 from stamphunt.model.findings import FILE_KINDS, Finding, FindingKind, Stamp
+from stamphunt.model.run import RunSpec
+
+
+def attribute_actions(finding: Finding) -> dict[str, bool]:
+    """Return the actions of the possible causes, and whether each provably reached the data."""
+    causes, actions = list_possible_causes(finding), {}
+    for action in sorted({event.action for event in causes}):
+        events = [event for event in causes if event.action == action]
+        has_healed = all(event.healed_position is not None for event in events)
+        actions[action] = not (
+            (has_healed and _lacks_write_time(finding)) or _may_be_unrelated(events, finding)
+        )
+    return actions
+
+
+def is_server_cut_off(spec: RunSpec, event: FaultEvent, finding: Finding) -> bool:
+    """Return False if `event` is of a link fault that only took other servers away from its own.
+
+    A link fault has an event for every server of its sides. One that still reached all clients, the
+    metadata service and either all replicas or a majority with a correct one was not cut off.
+    """
+    if not event.sides or not finding.replicas or event.role != "server":
+        return True
+    aliases = {f"server-{index}": name for index, name in enumerate(spec.server_names)}
+    aliases |= {name: name for name in spec.server_names}
+    sides = [{aliases.get(name) for name in side} for side in event.sides]
+    lost = {name for side in sides if event.node not in side for name in side}
+    reached = [item for item in finding.replicas if item.server not in lost]
+    if None in lost or 2 * len(reached) <= len(finding.replicas):
+        return True
+    return len(reached) < len(finding.replicas) and all(i.state != "correct" for i in reached)
 
 
 def list_possible_causes(finding: Finding) -> list[FaultEvent]:
@@ -33,14 +64,20 @@ def list_possible_causes(finding: Finding) -> list[FaultEvent]:
     ]
 
 
-def lacks_write_time(finding: Finding) -> bool:
+def began_after_reply(event: FaultEvent, finding: Finding) -> bool:
+    """An unplanned fault is recorded late, so its begin proves nothing."""
+    reply_seconds = finding.reply_seconds
+    return event.planned and reply_seconds is not None and event.begin_seconds > reply_seconds
+
+
+def _lacks_write_time(finding: Finding) -> bool:
     """Return whether a block with written content was reported without its operations."""
     is_written = any(item.writer >= FIRST_CLIENT_WRITER for item in finding.expected_stamps)
     has_writes = any(item.type == "write" for item in finding.operations)
     return finding.position > 0 and finding.kind not in FILE_KINDS and is_written and not has_writes
 
 
-def may_be_unrelated(causes: list[FaultEvent], finding: Finding) -> bool:
+def _may_be_unrelated(causes: list[FaultEvent], finding: Finding) -> bool:
     """Return whether all `causes` may have been on other servers. A command can move any file."""
     is_local = all(event.role == "server" and event.action != "command" for event in causes)
     return is_local and len({event.node for event in causes}) <= finding.uninvolved_server_count
@@ -48,8 +85,7 @@ def may_be_unrelated(causes: list[FaultEvent], finding: Finding) -> bool:
 
 def _was_in_effect(event: FaultEvent, finding: Finding) -> bool:
     """A fault cannot be the cause if the data was written, or found correct, after its heal."""
-    is_later = finding.reply_seconds is not None and event.begin_seconds > finding.reply_seconds
-    if event.skipped or (event.planned and is_later):  # an unplanned one is recorded late
+    if event.skipped or began_after_reply(event, finding):
         return False
     end_seconds, verified_seconds = event.end_seconds, finding.verified_seconds
     if end_seconds is not None and verified_seconds is not None and end_seconds <= verified_seconds:
@@ -62,8 +98,7 @@ def _was_in_effect(event: FaultEvent, finding: Finding) -> bool:
     if finding.kind in FILE_KINDS and finding.source == "read":
         position = finding.position
     else:
-        found = (Stamp(item.writer or 0, item.sequence or 0) for item in finding.found_stamps)
-        stamps = {*finding.expected_stamps, *found}
+        stamps = {*finding.expected_stamps, Stamp(*split_stamp(finding.content))}
         begins = (
             item.begin
             for item in finding.operations

@@ -3,7 +3,7 @@
 import math
 from typing import Literal
 
-from stamphunt.findings.violations import describe_stamp
+from stamphunt.findings.violations import DEFECT_DESCRIPTIONS, describe_stamp
 from stamphunt.judge.ordering.proof import compute_order_proof
 from stamphunt.model.content import (
     MISSING,
@@ -38,9 +38,13 @@ _WRITE_DEFECTS = {
 }
 
 
-def get_block_bytes(layout: Layout, address: int, content: int, kept: dict[int, bytes]) -> bytes:
-    """Return the bytes of `content`. They are empty if they could not be read or were not kept."""
-    return generate_block(layout, address, content) if content >= 0 else kept.get(address, b"")
+def get_block_bytes(
+    layout: Layout, address: int, content: int, kept: dict[int, bytes], is_sample: bool = True
+) -> bytes:
+    """Return the bytes of `content`, or none if they are unknown. Only a sample needs a stamp's."""
+    if content < 0:
+        return kept.get(address, b"")
+    return generate_block(layout, address, content) if is_sample else b""
 
 
 def describe_replica(
@@ -59,6 +63,7 @@ def describe_replica(
         state=state,
         found_stamps=describe_sectors(data, layout, finding.address),
         found_bytes=data if data and data != finding.found_bytes else None,
+        content=content,
     )
 
 
@@ -187,6 +192,8 @@ def _name_content(finding: Finding) -> str:
             return "a block whose read fails with an I/O error"
         case FindingKind.TORN_BLOCK:
             return "sectors of different writes"
+        case _ if finding.content < 0 and not finding.found_bytes:
+            return DEFECT_DESCRIPTIONS.get(finding.kind, "no valid data")
         case FindingKind.CORRUPT_BLOCK:
             return f"bytes that match no stamp, from byte {finding.first_wrong_byte}"
         case FindingKind.MISDIRECTED_BLOCK:
@@ -200,9 +207,10 @@ def _name_content(finding: Finding) -> str:
 
 
 def _holds_found_bytes(finding: Finding, replica: ReplicaEvidence) -> bool:
-    if replica.state != "wrong" or not finding.found_stamps:
-        return False
-    return replica.found_bytes is None and replica.found_stamps == finding.found_stamps
+    """The finding's bytes may be a mix, of which its content is only a part."""
+    has_bytes = replica.found_bytes is None and replica.found_stamps == finding.found_stamps
+    is_equal = replica.content == finding.content or (has_bytes and bool(finding.found_stamps))
+    return replica.state == "wrong" and is_equal
 
 
 def _was_correct_at_read(finding: Finding, replica: ReplicaEvidence) -> bool:
@@ -211,8 +219,7 @@ def _was_correct_at_read(finding: Finding, replica: ReplicaEvidence) -> bool:
         return False
     if finding.source != "read" or len(finding.expected_stamps) == 1:
         return True
-    sectors = replica.found_stamps[0]
-    stamp = make_stamp(sectors.writer or 0, sectors.sequence or 0)
+    stamp = replica.content or 0
     if stamp <= PREFILL_STAMP:
         return True
     write = _find_write(finding.operations, stamp)
@@ -283,10 +290,13 @@ def _is_ordered_by_reads(finding: Finding) -> bool:
         return False
     ends = [write.fence, write.end if write.outcome == "acknowledged" else None]
     end = min((position for position in ends if position is not None), default=math.inf)
-    others = [item for item in finding.operations if item.outcome == "acknowledged"]
-    if read := next(filter(finding.is_violating_read, finding.operations), None):
-        others = [item for item in others if item.end is not None and item.end < read.begin]
-    begins = [item.begin for item in others if item is not write]
+    read = next(filter(finding.is_violating_read, finding.operations), None)
+    observed_at = read.begin if read else finding.position  # a later write has replaced nothing yet
+    begins = [
+        item.begin
+        for item in finding.operations
+        if item is not write and item.outcome == "acknowledged" and (item.end or 0) < observed_at
+    ]
     return bool(begins) and max(begins) < end
 
 

@@ -7,10 +7,14 @@ a restarted coordinator reads all notes, and then investigates the violations th
 import asyncio
 import contextlib
 import itertools
-import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from pathlib import Path
 
+import numpy as np
+from msgspec import structs
+
+from stamphunt.findings.attribution import is_server_cut_off
+from stamphunt.findings.batch import FindingBatch
 from stamphunt.findings.content_changes import ContentChangeFilter
 from stamphunt.findings.inherited_damage import (
     InheritedDamage,
@@ -18,17 +22,15 @@ from stamphunt.findings.inherited_damage import (
     ScriptDamage,
     list_comparable_damage,
 )
-from stamphunt.findings.ledger import BriefFindings, FindingLedger, summarize_finding
+from stamphunt.findings.ledger import FindingLedger
 from stamphunt.findings.notes import (
     FindingNote,
     compress_note,
     decode_note,
     encode_note,
-    partition_violations,
     split_into_notes,
 )
-from stamphunt.findings.requests import find_request
-from stamphunt.findings.violations import build_finding
+from stamphunt.findings.table import FindingFacts, FindingTable, concatenate_tables, extract_facts
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge.client import HistoryClient
 from stamphunt.judge.protocol import EventBatch, EventRequest
@@ -39,14 +41,16 @@ from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import replace_file
 
 _POLL_SECONDS = 5.0
-_CONCURRENT_INVESTIGATIONS = 32
-# After this long without catching up, violations are reported without replica evidence.
-_MAX_BACKLOG_SECONDS = 60.0
-_VIOLATIONS_PER_NOTE = 256
+_CONCURRENT_BATCHES = 4
+_MAX_BATCH_VIOLATIONS = 4096
+_MAX_BATCH_BYTES = 16 << 20  # a scanner keeps as many invalid bytes per scan
+_TEMPLATES_PER_STEP = 128
 _VERIFIED_SECONDS_KEY = "audit/verified_seconds"
 _REMAINING_DAMAGE_KEY = "findings/remaining_damage"
 _SCRIPT_DAMAGE_KEY = "findings/script_damage"
-_MAX_SCRIPT_DIGEST_COUNT = 100_000  # more could exceed a request of etcd
+# More could exceed a request of etcd.
+_MAX_SCRIPT_DIGEST_COUNT = 100_000
+_MAX_REMAINING_BLOCK_COUNT = 20_000
 
 
 class FindingCollector:
@@ -55,7 +59,7 @@ class FindingCollector:
         context: NodeContext,
         history: HistoryClient,
         journal: JournalClient,
-        investigate: Callable[[Violation], Awaitable[Finding]],
+        investigate: Callable[[Sequence[Violation]], Awaitable[FindingBatch]],
         note_directory: Path | None = None,
         content_changes: ContentChangeFilter | None = None,
     ) -> None:
@@ -73,7 +77,7 @@ class FindingCollector:
         self._required_positions = [0 for _ in self._shards]
         self._polls: dict[int, asyncio.Future[EventBatch]] = {}
         self._progress = asyncio.Condition()
-        self._slots = asyncio.Semaphore(_CONCURRENT_INVESTIGATIONS)
+        self._slots = asyncio.Semaphore(_CONCURRENT_BATCHES)
         self._load_lock = asyncio.Lock()
         self._has_action_waiver = any(item.action for item in self._spec.scenario.waivers)
         self._is_loaded = note_directory is not None and not self._has_action_waiver
@@ -94,7 +98,7 @@ class FindingCollector:
         )
         paths = sorted(note_directory.glob("*.note")) if note_directory else []
         self._note_numbers = itertools.count(int(paths[-1].stem) + 1 if paths else 0)
-        self._counted_findings: list[BriefFindings] = []  # only in `verify`, with an action waiver
+        self._verified_tables: list[FindingTable] = []  # only in `verify`, with an action waiver
         for path in paths:
             self._add_note(decode_note(path.read_bytes()))
 
@@ -124,7 +128,7 @@ class FindingCollector:
     def can_record_damage(self) -> bool:
         """Return whether a waiver has an `action`, and the ledger can show all remaining damage.
 
-        After an unwaived finding, the audit skips data. A counted one has no attribution.
+        After an unwaived finding, the audit skips data.
         """
         return self._has_action_waiver and not any(
             item.waiver is None or item.unattributed_count for item in self.ledger.get_groups()
@@ -147,9 +151,10 @@ class FindingCollector:
             await self.load()
             if not self.can_record_damage():
                 return
-            remaining = self._inherited_damage.compute_remaining(
-                self.ledger.findings, self._counted_findings
-            )
+            rows = concatenate_tables(self._verified_tables).iterate_rows()
+            remaining = self._inherited_damage.compute_remaining(rows)
+            if len(remaining.contents_by_address) > _MAX_REMAINING_BLOCK_COUNT:
+                return
             await self._stored_remaining.save_value(remaining)
         await self._stored_verified_seconds.save_value(begin_seconds)
 
@@ -169,42 +174,35 @@ class FindingCollector:
 
     async def import_notes(self, note_directory: Path) -> None:
         """Report the findings of a verification as this run's own."""
-        ledger = FindingLedger(self._layout, self._spec.scenario.waivers)
-        brief: list[BriefFindings] = []
         for path in sorted(note_directory.glob("*.note")):
-            (note := decode_note(path.read_bytes())).add_to_ledger(ledger)
-            brief += (item for item in note.brief if not item.is_duplicate)
-        if ledger.count:
-            await self.report(ledger.findings, brief, is_imported=True)
+            note = decode_note(path.read_bytes())
+            await self.report(list(note.samples.values()), [note.table], is_imported=True)
 
     async def report(
-        self, findings: Sequence[Finding], brief: Sequence[BriefFindings], is_imported: bool = False
+        self,
+        findings: Sequence[Finding],
+        tables: Sequence[FindingTable] = (),
+        is_imported: bool = False,
+    ) -> None:
+        """Like `report_batch`, for complete findings, and for rows that cannot be sampled."""
+        await self.report_batch(FindingBatch.from_findings(findings), tables, is_imported)
+
+    async def report_batch(
+        self, batch: FindingBatch, tables: Sequence[FindingTable] = (), is_imported: bool = False
     ) -> None:
         """Return once the findings are durable and in the ledger."""
         await self.load()
-        if self._note_directory is None and any(map(self._script_damage.is_outdated_by, findings)):
+        table = concatenate_tables([await self._create_table(batch), *tables])
+        if self._note_directory is None and any(
+            map(self._script_damage.is_outdated_by, table.facts)
+        ):
             await self._save_script_damage(ScriptDamage())
-        self._repaired_addresses.difference_update(finding.address for finding in findings)
-        for item in brief if self._repaired_addresses else ():
-            self._repaired_addresses.difference_update(item.addresses.tolist())
-        for finding in findings if self._verified_seconds else ():
-            if not self._inherited_damage.is_known(finding):
-                finding.verified_seconds = self._verified_seconds
-        get_shard = self._layout.get_shard
-        brief = [
-            item.select_entries(self.ledger.select_new(item.kind, item.addresses, item.contents))
-            for item in brief
-        ]
-
-        async def report_shard(shard: int) -> None:
-            for note in split_into_notes(
-                (item for item in findings if get_shard(item.address) == shard),
-                (item.select_entries(get_shard(item.addresses) == shard) for item in brief),
-            ):
-                note.is_imported = is_imported
-                await self._commit_note(shard, note)
-
-        await asyncio.gather(*map(report_shard, self._shards))
+        if self._repaired_addresses:
+            self._repaired_addresses.difference_update(table.addresses.tolist())
+        notes = await self._create_notes(batch, table)
+        for _, note in notes:
+            note.is_imported = is_imported
+        await asyncio.gather(*itertools.starmap(self._commit_note, notes))
 
     async def wait_until_caught_up(self, positions: Sequence[int]) -> None:
         """Return once every violation before the generation `positions` is in the ledger."""
@@ -219,15 +217,12 @@ class FindingCollector:
 
     async def _load_notes(self, shard: int, generation: int) -> None:
         async for note in self._iterate_notes(shard, generation):
-            for finding in note.findings:
-                self._inherited_damage.add_finding(finding, note.is_imported)
+            self._inherited_damage.add_table(note.table, note.is_imported)
             if self._note_directory is None:
                 self._apply_note(shard, note)
-                continue
-            for finding in note.findings:
-                self._inherited_damage.add_script_finding(finding)
-            for item in (*map(summarize_finding, note.findings), *note.brief):
-                self._inherited_damage.add_known_damage(item)
+            else:
+                self._inherited_damage.add_script_rows(note.table)
+                self._inherited_damage.add_known_damage(note.table)
 
     async def _iterate_notes(self, shard: int, generation: int) -> AsyncIterator[FindingNote]:
         request = EventRequest(shard, 0, generation + 1, notes_only=True, wait_seconds=0.0)
@@ -242,12 +237,10 @@ class FindingCollector:
 
     async def _follow_shard(self, shard: int) -> None:
         position = self._handled_positions[shard]
-        backlog_seconds = 0.0
         while True:
             required = self._required_positions[shard]
             wait_seconds = 0.0 if self._complete_positions[shard] < required else _POLL_SECONDS
             request = EventRequest(shard, position, required, False, wait_seconds)
-            start = time.monotonic()
             poll = asyncio.ensure_future(self._history.get_events(request))
             if wait_seconds:
                 self._polls[shard] = poll
@@ -258,12 +251,7 @@ class FindingCollector:
             if poll.cancelled():
                 continue
             batch = poll.result()
-            backlog_seconds = max(backlog_seconds - (time.monotonic() - start), 0.0)
-            start = time.monotonic()
-            violations = await self._select_violations(shard, batch)
-            deadline = start + _MAX_BACKLOG_SECONDS - backlog_seconds
-            await self._handle_violations(shard, violations, deadline)
-            backlog_seconds += time.monotonic() - start
+            await self._handle_violations(shard, await self._select_violations(shard, batch))
             position = batch.next_position
             async with self._progress:
                 self._complete_positions[shard] = max(
@@ -285,52 +273,87 @@ class FindingCollector:
             violations += await self._content_changes.select_violations(shard, changes)
         return sorted(violations, key=lambda item: item.position)
 
-    async def _handle_violations(
-        self, shard: int, violations: list[Violation], deadline: float
-    ) -> None:
-        """Work in steps, so that findings appear early and the ledger's capacity is current."""
-        start = 0
-        while start < len(violations):
-            has_capacity = self.ledger.has_shared_capacity()
-            end = (
-                min(start + _VIOLATIONS_PER_NOTE, len(violations))
-                if has_capacity
-                else len(violations)
-            )
-            detailed, brief = partition_violations(self.ledger, violations[start:end])
-            findings = await asyncio.gather(
-                *(self._create_finding(item, deadline) for item in detailed)
-            )
-            notes = list(split_into_notes(findings, brief)) or [FindingNote()]
+    async def _handle_violations(self, shard: int, violations: list[Violation]) -> None:
+        size = min(_MAX_BATCH_VIOLATIONS, _MAX_BATCH_BYTES // self._layout.block_size)
+        for start in range(0, len(violations), size):
+            end = min(start + size, len(violations))
+            async with self._slots:
+                batch = await self._investigate(violations[start:end])
+                notes = await self._create_notes(batch, await self._create_table(batch))
+            notes = notes or [(shard, FindingNote(table=concatenate_tables([])))]
             last_position = violations[end - 1].position
             is_whole = end == len(violations) or violations[end].position > last_position
-            notes[-1].handled_position = last_position + is_whole
-            await asyncio.gather(*(self._commit_note(shard, note) for note in notes))
-            start = end
+            notes[-1][1].handled_position = last_position + is_whole
+            await asyncio.gather(*itertools.starmap(self._commit_note, notes))
 
-    async def _create_finding(self, violation: Violation, deadline: float) -> Finding:
-        async with self._slots:
-            if time.monotonic() < deadline:
-                finding = await self._investigate(violation)
-            else:
+    async def _create_table(self, batch: FindingBatch) -> FindingTable:
+        facts = []
+        for index, template in enumerate(batch.templates):
+            facts.append(extract_facts(self._drop_unrelated_faults(template)))
+            if (index + 1) % _TEMPLATES_PER_STEP == 0:
                 await asyncio.sleep(0)
-                finding = build_finding(self._layout, violation)
-        if violation.reader:
-            finding.request = find_request(self._spec, violation.reader, finding.operations)
+        table = FindingTable(facts, batch.template_indexes, batch.addresses, batch.contents)
+        if not self._verified_seconds:
+            return table
+
+        def create_facts(index: int, is_known: int) -> FindingFacts:
+            seconds = None if is_known else self._verified_seconds
+            return extract_facts(structs.replace(batch.templates[index], verified_seconds=seconds))
+
+        is_known = self._inherited_damage.select_known(table)
+        return table.replace_facts(is_known.astype(np.int64), create_facts)
+
+    def _drop_unrelated_faults(self, finding: Finding) -> Finding:
+        finding.faults = [e for e in finding.faults if is_server_cut_off(self._spec, e, finding)]
         return finding
 
+    def _add_inherited_actions(self, table: FindingTable) -> FindingTable:
+        if not self._inherited_damage.has_damage:
+            return table
+        numbers: dict[tuple[str, ...], int] = {}
+        variants = [
+            numbers.setdefault(tuple(self._inherited_damage.list_actions(row)), len(numbers))
+            for row in table.iterate_rows()
+        ]
+        actions = list(numbers)
+        return table.replace_facts(
+            np.array(variants, np.int64),
+            lambda index, number: structs.replace(
+                table.facts[index], inherited_actions=actions[number]
+            ),
+        )
+
+    async def _create_notes(
+        self, batch: FindingBatch, table: FindingTable
+    ) -> list[tuple[int, FindingNote]]:
+        """Return the shards and the notes of the new rows. `table` begins with those of `batch`."""
+        table = self.ledger.number_rows(self._add_inherited_actions(table))
+        rows = np.flatnonzero(self.ledger.select_unrecorded(table))
+        candidates = rows[rows < len(batch.addresses)]
+        sampled = candidates[self.ledger.admit_samples(table.select_rows(candidates))]
+        samples = dict(
+            zip(sampled.tolist(), await batch.build_samples(sampled.tolist()), strict=True)
+        )
+        for row, finding in samples.items():
+            facts = table.get_facts(row)
+            finding.recurrence, finding.continuation_index = (
+                facts.recurrence,
+                facts.continuation_index,
+            )
+            finding.inherited_actions = list(facts.inherited_actions)
+            self._drop_unrelated_faults(finding)
+        if self._verified_seconds:
+            is_known = self._inherited_damage.select_known(table.select_rows(sampled))
+            for row in sampled[~is_known].tolist():
+                samples[row].verified_seconds = self._verified_seconds
+        shards = self._layout.get_shard(table.addresses[rows])
+        return [
+            (shard, note)
+            for shard in np.unique(shards).tolist()
+            for note in split_into_notes(table, samples, rows[shards == shard])
+        ]
+
     async def _commit_note(self, shard: int, note: FindingNote) -> None:
-        findings = note.findings
-        for finding in findings:
-            finding.inherited_actions = self._inherited_damage.list_actions(finding)
-        note.admit_findings(self.ledger)
-        if self._has_action_waiver and self._note_directory is None:
-            # No ledger counts these, but later runs and verifications need their faults.
-            duplicates = filter(self.ledger.is_duplicate, findings)
-            admit_duplicate = self._inherited_damage.admit_duplicate
-            note.findings += [
-                item for item in duplicates if admit_duplicate(item, note.is_imported)
-            ]
         if self._note_directory is None:
             await asyncio.shield(self._journal.append(shard, encode_note(note)))
         else:
@@ -341,14 +364,15 @@ class FindingCollector:
         self._apply_note(shard, note)
 
     def _add_note(self, note: FindingNote) -> None:
-        note.add_to_ledger(self.ledger)
-        for finding in note.findings if note.is_imported else ():
-            self._inherited_damage.add_finding(finding, is_imported=True)
+        if not self.ledger.select_unrecorded(note.table).any():
+            return  # a coordinator also reads its own notes from the journal
+        self.ledger.add_table(note.table, note.samples)
+        if note.is_imported:
+            self._inherited_damage.add_table(note.table, is_imported=True)
         if self._has_action_waiver and self._note_directory is not None:
-            self._counted_findings += note.brief
+            self._verified_tables.append(note.table)
         elif self._has_action_waiver:
-            for finding in note.findings:
-                self._inherited_damage.add_script_finding(finding)
+            self._inherited_damage.add_script_rows(note.table)
 
     def _apply_note(self, shard: int, note: FindingNote) -> None:
         self._add_note(note)

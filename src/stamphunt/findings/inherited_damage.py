@@ -11,9 +11,9 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct
 
-from stamphunt.findings.ledger import BriefFindings, summarize_finding
 from stamphunt.findings.pair_set import PairSet
-from stamphunt.findings.waivers import check_action
+from stamphunt.findings.table import FindingFacts, FindingRow, FindingTable
+from stamphunt.model.arrays import BoolArray
 from stamphunt.model.content import ZEROS, split_stamp
 from stamphunt.model.findings import FILE_KINDS, Finding, FindingKind, Stamp
 from stamphunt.model.layout import Layout, make_address
@@ -28,26 +28,26 @@ _MASKING_KINDS = (*FILE_KINDS, FindingKind.MISSING_REPLICA, FindingKind.UNREADAB
 
 
 class _Damage(NamedTuple):
-    actions: set[str]
-    servers: set[str]  # the replicas that were wrong
-    expected_stamps: set[Stamp]
+    actions: tuple[str, ...]
+    servers: tuple[str, ...]  # the replicas that were wrong
+    expected_stamps: tuple[Stamp, ...]
     # A read of a scripted file, which may have begun after the first wrong byte and its stamp.
     is_partial: bool
     audited_offsets: list[int]  # where the audits after a partial read found the script wrong
 
-    def includes(self, finding: Finding, ignores_stamps: bool) -> bool:
+    def includes(self, finding: FindingFacts, ignores_stamps: bool) -> bool:
         """Equal content on another replica, or after another write, is new damage.
 
         The preflight check expects zeros in each block that it has not written yet.
         """
         stamps = set(finding.expected_stamps)
-        is_rewritten = self.expected_stamps.isdisjoint(stamps - _ROUTE_PROBE_STAMPS)
+        is_rewritten = (stamps - _ROUTE_PROBE_STAMPS).isdisjoint(self.expected_stamps)
         offsets, script = self.audited_offsets, finding.script
         is_extended = bool(offsets and script and script.offset < min(offsets))
         is_rewritten &= (is_extended or not self.is_partial) and not ignores_stamps
         if is_rewritten and (self.expected_stamps or stamps) and stamps != _UNWRITTEN_STAMPS:
             return False
-        return self.servers.issuperset(finding.list_wrong_servers())
+        return set(finding.servers).issubset(self.servers)
 
 
 class _AuditedDamage(NamedTuple):
@@ -58,11 +58,13 @@ class _AuditedDamage(NamedTuple):
     servers: set[str]
     event_ids: set[str]
 
-    def is_exceeded_by(self, other: "_AuditedDamage") -> bool:
+    def is_comparable(self, other: "_AuditedDamage") -> bool:
         """A reported copy is not reported again if another fault or a repair changes it."""
-        is_comparable = other.servers == self.servers and other.event_ids <= self.event_ids
+        return other.servers == self.servers and other.event_ids <= self.event_ids
+
+    def is_exceeded_by(self, other: "_AuditedDamage") -> bool:
         is_longer = other.offset == self.offset and other.length > self.length
-        return is_comparable and (other.offset < self.offset or is_longer)
+        return other.offset < self.offset or is_longer
 
 
 class ScriptDamage(Struct):
@@ -70,21 +72,21 @@ class ScriptDamage(Struct):
 
     copy_digests: set[int] | None = None  # None without such an audit, or if it is outdated
 
-    def lacks_copy(self, finding: Finding) -> bool:
+    def lacks_copy(self, finding: FindingFacts) -> bool:
         """Return whether an audit's `finding` has a wrong copy that is certainly new."""
         known, script = self.copy_digests, finding.script
         return known is not None and script is not None and not known >= {*script.copy_digests}
 
-    def defers_to_audit(self, finding: Finding) -> bool:
+    def defers_to_audit(self, finding: FindingFacts) -> bool:
         """Return whether `finding` is a read-back of wrong copies that the audit checks by digest.
 
         The store may serve any of them, whereas the journal has the stamps of only one.
         """
         if finding.script is None or finding.source != "read_back" or self.copy_digests is None:
             return False
-        return bool(finding.script.copy_digests and finding.list_wrong_servers())
+        return bool(finding.script.copy_digests and finding.servers)
 
-    def is_outdated_by(self, finding: Finding) -> bool:
+    def is_outdated_by(self, finding: FindingFacts) -> bool:
         """A run's `finding` may be waived, and concern copies that `copy_digests` lacks."""
         is_reply = finding.script is not None and finding.source != "audit"
         return self.lacks_copy(finding) or (is_reply and self.copy_digests is not None)
@@ -99,157 +101,140 @@ class RemainingDamage(Struct):
     # By address: the `continuation_index` of the last run whose last comparison found it repaired.
     repair_indexes: dict[int, int] = {}
 
-    def select_servers(self, finding: Finding) -> set[str]:
-        """Return the wrong replicas of `finding` that the verification found wrong too."""
-        servers = finding.list_wrong_servers()
-        return {key for key in servers if finding.address in self.addresses_by_server.get(key, ())}
+    def select_servers(self, row: FindingRow) -> tuple[str, ...]:
+        """Return the wrong replicas of `row` that the verification found wrong too."""
+        known = self.addresses_by_server
+        return tuple(key for key in row.facts.servers if row.address in known.get(key, ()))
 
 
 class InheritedDamage:
     def __init__(self, waivers: Iterable[Waiver], continuation_index: int) -> None:
         self._actions: set[str] = {waiver.action for waiver in waivers if waiver.action}
         self._continuation_index = continuation_index
-        self.remaining = RemainingDamage()  # set it before `add_finding` and `add_known_damage`
+        self.remaining = RemainingDamage()  # set it before `add_table` and `add_known_damage`
         self.script_damage = ScriptDamage()  # from before this run or verification
         # By address and content.
         self._damage: defaultdict[tuple[int, int], list[_Damage]] = defaultdict(list)
-        self._earlier_pairs: set[tuple[int, int]] = set()  # that this run has not journaled
         self._known_pairs = PairSet()
         self._end_index = 0  # follows the `continuation_index` of the last known finding
-        # The wrong replicas of the detailed findings that were journaled after `remaining`.
+        # The wrong replicas of the findings that were journaled after `remaining`.
         self._recent_servers_by_address: dict[int, set[str]] = {}
-        self._audited_damage: dict[str, list[_AuditedDamage]] = {}  # of this run, by file
-        self._read_script_pairs: set[tuple[int, int]] = set()  # that this run's reads reported
+        self._audited_damage: dict[int, list[_AuditedDamage]] = {}  # of this run, by address
 
-    def add_script_finding(self, finding: Finding) -> None:
-        """Call it for each journaled finding. Only those of this run's scripts are retained."""
-        if finding.script is None or finding.continuation_index != self._continuation_index:
-            return
-        if damage := _describe_audited_damage(finding):
-            self._audited_damage.setdefault(finding.file, []).append(damage)
-        elif finding.source == "read":
-            self._read_script_pairs.add((finding.address, finding.content))
+    @property
+    def has_damage(self) -> bool:
+        """Whether `list_actions` can return any."""
+        return bool(self._damage)
 
-    def _exceeds_audited_damage(self, finding: Finding) -> bool:
-        damage, known = _describe_audited_damage(finding), self._audited_damage.get(finding.file)
-        return bool(damage and known and all(item.is_exceeded_by(damage) for item in known))
+    def add_script_rows(self, table: FindingTable) -> None:
+        """Call it for each journaled table. Only the audits of this run's scripts are retained."""
+        for row in table.iterate_rows() if any(item.script for item in table.facts) else ():
+            is_own = row.facts.continuation_index == self._continuation_index
+            if is_own and (damage := _describe_audited_damage(row.facts)):
+                self._audited_damage.setdefault(row.address, []).append(damage)
 
-    def add_finding(self, finding: Finding, is_imported: bool = False) -> None:
-        """Call it for each journaled finding, in the order of its shard.
+    def _exceeds_audited_damage(self, row: FindingRow) -> bool:
+        if (damage := _describe_audited_damage(row.facts)) is None:
+            return False
+        known = [i for i in self._audited_damage.get(row.address, ()) if i.is_comparable(damage)]
+        return bool(known) and all(item.is_exceeded_by(damage) for item in known)
 
-        With `is_imported`, the damage precedes the run of `finding.continuation_index`.
+    def add_table(self, table: FindingTable, is_imported: bool = False) -> None:
+        """Call it for each journaled table, in the order of its shard.
+
+        With `is_imported`, the damage precedes the run of its `continuation_index`.
         """
-        if not self._actions:
-            return
-        index = finding.continuation_index or 0
-        key, servers = (finding.address, finding.content), set(finding.list_wrong_servers())
-        is_repaired = index <= self.remaining.repair_indexes.get(finding.address, -1)
-        if index >= self.remaining.continuation_index and not is_repaired:
-            self._recent_servers_by_address.setdefault(finding.address, set()).update(servers)
-        if index >= self._continuation_index and not is_imported:
-            return
-        self._earlier_pairs.add(key)
-        if is_repaired:
+        indexes = (item.continuation_index or 0 for item in table.facts)
+        if self._actions and (is_imported or min(indexes, default=0) < self._continuation_index):
+            for row in table.iterate_rows():
+                self._add_row(row, is_imported)
+
+    def _add_row(self, row: FindingRow, is_imported: bool) -> None:
+        facts, key = row.facts, (row.address, row.content)
+        index, servers = facts.continuation_index or 0, facts.servers
+        if index <= self.remaining.repair_indexes.get(row.address, -1):
             return
         if index < self.remaining.continuation_index:
-            if finding.address not in self.remaining.contents_by_address:
+            if row.address not in self.remaining.contents_by_address:
                 return  # it has been repaired
-            servers = self.remaining.select_servers(finding)
-        if finding.kind == FindingKind.LATE_HEAL:
-            self._damage[key] = [item for item in self._damage[key] if not item.servers <= servers]
-        elif _is_stored(finding):
-            actions = {action for action in self._actions if check_action(action, finding)}
+            servers = self.remaining.select_servers(row)
+        if facts.kind == FindingKind.LATE_HEAL:
+            self._damage[key] = [i for i in self._damage[key] if not {*i.servers} <= {*servers}]
+        elif _is_stored(facts):
+            actions = tuple(filter(facts.check_action, self._actions))
             if is_imported:  # the verification has read the whole file
                 self._damage[key] = [item for item in self._damage[key] if not item.is_partial]
-            is_partial = finding.script is not None and finding.source == "read" and not is_imported
-            stamps = set(finding.expected_stamps)
-            if audited := _describe_audited_damage(finding):
+            is_partial = facts.script is not None and facts.source == "read" and not is_imported
+            if audited := _describe_audited_damage(facts):
                 for item in (item for item in self._damage[key] if item.is_partial):
                     item.audited_offsets.append(audited.offset)
-            self._damage[key].append(_Damage(actions, servers, stamps, is_partial, []))
+            damage = _Damage(actions, servers, facts.expected_stamps, is_partial, [])
+            self._damage[key].append(damage)
 
-    def list_actions(self, finding: Finding) -> list[str]:
-        """Return the actions that caused the stored damage which `finding` shows again."""
-        if self.script_damage.lacks_copy(finding):
+    def list_actions(self, row: FindingRow) -> list[str]:
+        """Return the actions that caused the stored damage which `row` shows again."""
+        if self.script_damage.lacks_copy(row.facts):
             return []
-        earlier = self._damage.get((finding.address, finding.content), [])
-        ignores_stamps = self.script_damage.defers_to_audit(finding)
-        matching = (item for item in earlier if item.includes(finding, ignores_stamps))
+        earlier = self._damage.get((row.address, row.content), [])
+        ignores_stamps = self.script_damage.defers_to_audit(row.facts)
+        matching = (item for item in earlier if item.includes(row.facts, ignores_stamps))
         return sorted({name for item in matching for name in item.actions})
 
-    def admit_duplicate(self, finding: Finding, is_imported: bool = False) -> bool:
-        """Return True, once, for new stored damage that equals a finding of an earlier run.
+    def add_known_damage(self, table: FindingTable) -> None:
+        """In a verification, call it for each journaled table."""
+        remaining, is_known = self.remaining, []
+        for facts, address, _ in table.iterate_rows():
+            index = facts.continuation_index or 0
+            self._end_index = max(self._end_index, index + 1)
+            is_repaired = index <= remaining.repair_indexes.get(address, -1)
+            is_recent = index >= remaining.continuation_index
+            if is_recent and not is_repaired:
+                self._recent_servers_by_address.setdefault(address, set()).update(facts.servers)
+            is_known.append(
+                not is_repaired and (is_recent or address in remaining.contents_by_address)
+            )
+        self._known_pairs.add(table.addresses[is_known], table.contents[is_known])
 
-        Also admit a verification's finding that replaces the damage of a partial read, and an
-        audit's finding that follows such a read or has a larger range than the earlier ones.
-        """
-        key = finding.address, finding.content
-        follows_read = finding.source == "audit" and key in self._read_script_pairs
-        if follows_read or self._exceeds_audited_damage(finding):
-            return True
-        if is_imported and any(item.is_partial for item in self._damage.get(key, ())):
-            return True
-        if finding.inherited_actions or key not in self._earlier_pairs or not _is_stored(finding):
-            return False
-        self._earlier_pairs.remove(key)
-        return True
+    def select_known(self, table: FindingTable) -> BoolArray:
+        """Mark the damage that was reported before, and that no verification found repaired."""
+        is_journaled = self._known_pairs.select_present(table.addresses, table.contents)
+        return np.array(list(map(self._is_known, table.iterate_rows(), is_journaled)), np.bool_)
 
-    def add_known_damage(self, brief: BriefFindings) -> None:
-        """In a verification, call it for all journaled findings."""
-        index = brief.continuation_index or 0
-        self._end_index = max(self._end_index, index + (not brief.is_duplicate))
-        if index < self.remaining.continuation_index:
-            addresses = np.fromiter(self.remaining.contents_by_address, np.int64)
-            brief = brief.select_entries(np.isin(brief.addresses, addresses))
-        if repairs := self.remaining.repair_indexes:
-            is_kept = [repairs.get(address, -1) < index for address in brief.addresses.tolist()]
-            brief = brief.select_entries(np.array(is_kept, np.bool_))
-        self._known_pairs.add(brief.addresses, brief.contents)
-
-    def is_known(self, finding: Finding) -> bool:
-        """Return whether the damage was reported before, and no verification found it repaired."""
-        if self.script_damage.lacks_copy(finding):
+    def _is_known(self, row: FindingRow, is_journaled: bool) -> bool:
+        if self.script_damage.lacks_copy(row.facts):
             return False
-        if self.script_damage.copy_digests is None and self._exceeds_audited_damage(finding):
+        if self.script_damage.copy_digests is None and self._exceeds_audited_damage(row):
             return False
-        brief, remaining = summarize_finding(finding), self.remaining
+        remaining = self.remaining
         is_current = self._end_index <= remaining.continuation_index
-        is_repaired = finding.address not in remaining.contents_by_address
-        if is_current and (is_repaired or remaining.select_servers(finding) != {*brief.servers}):
+        is_repaired = row.address not in remaining.contents_by_address
+        if is_current and (is_repaired or remaining.select_servers(row) != row.facts.servers):
             return False
-        contents = remaining.contents_by_address.get(finding.address, ())
-        is_journaled = self._known_pairs.select_present(brief.addresses, brief.contents).any()
-        return finding.content in contents or bool(is_journaled)
+        return is_journaled or row.content in remaining.contents_by_address.get(row.address, ())
 
-    def compute_remaining(
-        self, findings: Iterable[Finding], counted_findings: Iterable[BriefFindings] = ()
-    ) -> RemainingDamage:
-        """`findings` and `counted_findings` are those of a complete verification."""
+    def compute_remaining(self, rows: Iterable[FindingRow]) -> RemainingDamage:
+        """`rows` are those of a complete verification."""
         remaining = RemainingDamage(self._end_index, repair_indexes=self.remaining.repair_indexes)
-        for brief in counted_findings:
-            self._retain_damage(brief, remaining)
-        for finding in findings:
-            if any(check_action(action, finding) for action in self._actions):
-                address = finding.address
-                remaining.contents_by_address.setdefault(address, set()).add(finding.content)
-                for server in finding.list_wrong_servers():
-                    remaining.addresses_by_server.setdefault(server, set()).add(address)
+        for row in rows:
+            if any(map(row.facts.check_action, self._actions)):
+                remaining.contents_by_address.setdefault(row.address, set()).add(row.content)
+                for server in row.facts.servers:
+                    remaining.addresses_by_server.setdefault(server, set()).add(row.address)
             else:
-                self._retain_damage(summarize_finding(finding), remaining)
+                self._retain_damage(row, remaining)
         return remaining
 
-    def _retain_damage(self, brief: BriefFindings, remaining: RemainingDamage) -> None:
-        """Add the known damage that `brief` may hide, as a missing replica does, to `remaining`."""
-        previous, recent = self.remaining, self._recent_servers_by_address
-        for address in brief.addresses.tolist():
-            if address not in recent and address not in previous.contents_by_address:
-                continue
-            contents = previous.contents_by_address.get(address, ())
-            remaining.contents_by_address.setdefault(address, set()).update(contents)
-            for server in brief.servers:
-                was_wrong = address in previous.addresses_by_server.get(server, ())
-                if was_wrong or server in recent.get(address, ()):
-                    remaining.addresses_by_server.setdefault(server, set()).add(address)
+    def _retain_damage(self, row: FindingRow, remaining: RemainingDamage) -> None:
+        """Add the known damage that `row` may hide, as a missing replica does, to `remaining`."""
+        previous, recent, address = self.remaining, self._recent_servers_by_address, row.address
+        if address not in recent and address not in previous.contents_by_address:
+            return
+        contents = previous.contents_by_address.get(address, ())
+        remaining.contents_by_address.setdefault(address, set()).update(contents)
+        for server in row.facts.servers:
+            was_wrong = address in previous.addresses_by_server.get(server, ())
+            if was_wrong or server in recent.get(address, ()):
+                remaining.addresses_by_server.setdefault(server, set()).add(address)
 
 
 def list_comparable_damage(layout: Layout, findings: list[Finding]) -> set[int]:
@@ -263,14 +248,12 @@ def list_comparable_damage(layout: Layout, findings: list[Finding]) -> set[int]:
     )
 
 
-def _describe_audited_damage(finding: Finding) -> _AuditedDamage | None:
-    if finding.script is None or finding.source != "audit":
+def _describe_audited_damage(facts: FindingFacts) -> _AuditedDamage | None:
+    if (script := facts.script) is None or facts.source != "audit":
         return None
-    event_ids = {event.id for event in finding.faults}
-    servers = set(finding.list_wrong_servers())
-    return _AuditedDamage(finding.script.offset, finding.script.length, servers, event_ids)
+    return _AuditedDamage(script.offset, script.length, set(facts.servers), set(script.event_ids))
 
 
-def _is_stored(finding: Finding) -> bool:
-    is_on_replica = bool(finding.list_wrong_servers()) and finding.kind != FindingKind.STALE_READ
-    return finding.source != "read" or is_on_replica
+def _is_stored(facts: FindingFacts) -> bool:
+    is_on_replica = bool(facts.servers) and facts.kind != FindingKind.STALE_READ
+    return facts.source != "read" or is_on_replica

@@ -1,36 +1,24 @@
-"""All findings of a run: counted exactly, grouped by cause, and the first ones kept in detail."""
+"""Counts the rows of the table of findings exactly, by cause and waiver, and keeps their sample."""
 
 import os
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import Struct, json, structs
+from msgspec import json, structs
 
 from stamphunt.findings.pair_set import PairSet
+from stamphunt.findings.sample import SampleBudget, SampleClass
+from stamphunt.findings.table import FindingFacts, FindingTable
 from stamphunt.findings.waivers import WaiverMatch, WaiverSet, WaiverState
 from stamphunt.model.arrays import BoolArray, Int64Array
-from stamphunt.model.content import PREFILL_STAMP
-from stamphunt.model.findings import (
-    STALE_KINDS,
-    WRITE_KINDS,
-    Finding,
-    FindingGroup,
-    FindingKind,
-    FindingSource,
-)
+from stamphunt.model.findings import Finding, FindingGroup, FindingKind, FindingSource
 from stamphunt.model.layout import FILE_SHIFT, Layout
 from stamphunt.model.scenario import Waiver
 from stamphunt.runtime.disk import sync_directory
-
-MAX_DETAILED_FINDINGS = 10_000
-_MAX_DETAIL_BYTES = 256 << 20
-# A tenth of the capacity is reserved, so that one frequent cause cannot hide the others.
-_SHARED_FRACTION = 0.9
-_RESERVED_PER_CAUSE = 5
 
 HEALABLE_KINDS = (
     FindingKind.REPLICA_MISMATCH,
@@ -38,8 +26,6 @@ HEALABLE_KINDS = (
     FindingKind.WRONG_SIZE,
     FindingKind.UNEXPECTED_FILE,
 )
-_READ_KINDS = {FindingKind.STALE_READ, FindingKind.LOST_WRITE}  # the replicas decide between them
-_POSSIBLE_LOSS_KINDS = (FindingKind.STALE_READ, FindingKind.REPLICA_MISMATCH)
 
 
 class _Cause(NamedTuple):
@@ -52,47 +38,22 @@ class _Cause(NamedTuple):
     is_inherited: bool  # from an earlier run, whose own count met the waiver's `max_count`
 
 
-class BriefFindings(Struct):
-    """Findings with one cause that are only counted."""
-
-    kind: FindingKind
-    source: FindingSource
-    servers: list[str]  # the replicas that were wrong
-    addresses: Int64Array
-    contents: Int64Array
-    may_be_lost: bool = False  # as in Finding
-    is_duplicate: bool = False  # journaled only to show that its violation was investigated
-    recurrence: int = 0  # as in Finding
-    continuation_index: int | None = None
-
-    def select_entries(self, mask: BoolArray | slice) -> "BriefFindings":
-        return structs.replace(self, addresses=self.addresses[mask], contents=self.contents[mask])
-
-
 @dataclass
 class _CauseCounts:
     count: int = 0
-    detailed_count: int = 0
     counts_by_file: Counter[int] = field(default_factory=Counter)
     replaceable: PairSet = field(default_factory=PairSet)
     replaced: PairSet = field(default_factory=PairSet)
 
-    def select_present(self, brief: BriefFindings) -> BoolArray:
-        pairs = brief.addresses, brief.contents
+    def select_present(self, addresses: Int64Array, contents: Int64Array) -> BoolArray:
+        pairs = addresses, contents
         return self.replaceable.select_present(*pairs) & ~self.replaced.select_present(*pairs)
 
 
-def summarize_finding(finding: Finding) -> BriefFindings:
-    return BriefFindings(
-        finding.kind,
-        finding.source,
-        finding.list_wrong_servers(),
-        np.array([finding.address], np.int64),
-        np.array([finding.content], np.int64),
-        finding.may_be_lost and finding.kind in _POSSIBLE_LOSS_KINDS,
-        recurrence=finding.recurrence,
-        continuation_index=finding.continuation_index,
-    )
+class _Sample(NamedTuple):
+    finding: Finding
+    cause: _Cause
+    sample_class: SampleClass
 
 
 def write_findings(path: Path, findings: Iterable[Finding]) -> None:
@@ -127,14 +88,9 @@ class FindingLedger:
         )
         self._healed: defaultdict[int, PairSet] = defaultdict(PairSet)  # by recurrence
         self._groups: dict[_Cause, _CauseCounts] = {}
-        self._admitted_count = 0
-        self._admitted_by_cause: Counter[_Cause] = Counter()
-        # A finding holds the bytes found, and possibly other bytes of each replica.
-        self._max_detailed = min(
-            MAX_DETAILED_FINDINGS, _MAX_DETAIL_BYTES // (2 * layout.block_size + (16 << 10))
-        )
-        self._max_shared = int(self._max_detailed * _SHARED_FRACTION)
-        self._details: dict[tuple[FindingKind, int, int, int], tuple[Finding, _Cause]] = {}
+        self._observations = PairSet()
+        self._budget = SampleBudget(layout)
+        self._samples: dict[tuple[FindingKind, int, int, int], _Sample] = {}
         self._counts_by_waiver: Counter[tuple[Waiver, ...]] = Counter()
         self.count = 0
         self.replaced_count = 0  # by a finding of another kind
@@ -148,7 +104,7 @@ class FindingLedger:
     def findings(self) -> list[Finding]:
         return [
             structs.replace(finding, waiver=self._get_reason(cause))
-            for finding, cause in self._details.values()
+            for finding, cause, _ in self._samples.values()
         ]
 
     def has_final_failure(self) -> bool:
@@ -160,70 +116,69 @@ class FindingLedger:
             for cause, group in self._groups.items()
         )
 
-    def is_duplicate(self, finding: Finding) -> bool:
-        brief = summarize_finding(finding)
-        state = self._get_cause(brief, finding).match.state
-        return not self._select_absent(brief, state).any()
+    def number_rows(self, table: FindingTable) -> FindingTable:
+        """Set the facts that depend on the moment of the report, before `table` is journaled."""
+        recurrences = np.zeros(len(table), np.int64)
+        for (kind, source), rows in table.group_rows(lambda item: (item.kind, item.source)).items():
+            if source == "audit":
+                pairs = table.addresses[rows], table.contents[rows]
+                recurrences[rows] = self._get_recurrences(kind, *pairs)
+        return table.replace_facts(
+            recurrences,
+            lambda index, number: structs.replace(
+                table.facts[index], recurrence=number, continuation_index=self._continuation_index
+            ),
+        )
 
-    def number_finding(self, finding: Finding) -> None:
-        """Set the fields that depend on the moment of the report, before it is journaled."""
-        (brief,) = self.number_brief(summarize_finding(finding))
-        finding.recurrence, finding.continuation_index = brief.recurrence, brief.continuation_index
+    def select_unrecorded(self, table: FindingTable) -> BoolArray:
+        """Mark the rows that differ from all that were added. The waivers do not matter."""
+        return self._observations.select_new(table.addresses, table.compute_observation_ids())
 
-    def number_brief(self, brief: BriefFindings) -> list[BriefFindings]:
-        """Like `number_finding`. Return one part for each recurrence."""
-        recurrences = self._get_recurrences(brief.kind, brief.addresses, brief.contents)
-        recurrences *= brief.source == "audit"
-        return [
-            structs.replace(
-                brief.select_entries(recurrences == number),
-                recurrence=number,
-                continuation_index=self._continuation_index,
-            )
-            for number in np.unique(recurrences).tolist()
-        ]
+    def admit_samples(self, table: FindingTable) -> list[int]:
+        """Reserve the sample's capacity for new findings of `table`, and return their rows.
 
-    def admit_finding(self, finding: Finding) -> bool:
-        """Reserve capacity for the detail of `finding`, and return whether there was any.
-
-        The writer of a journal admits findings before it appends them, and readers keep all that
-        it admitted. So which findings are detailed does not depend on the order of the shards.
+        The classes take turns, so the first rows are the most diverse.
         """
-        cause = self._get_cause(summarize_finding(finding), finding)
-        group = self._groups.get(cause, _CauseCounts())
-        cause_count = max(self._admitted_by_cause[cause], group.detailed_count)
-        limit = self._max_detailed if cause_count < _RESERVED_PER_CAUSE else self._max_shared
-        if self._get_used_capacity() >= limit:
-            return False
-        self._admitted_count = self._get_used_capacity() + 1
-        self._admitted_by_cause[cause] = cause_count + 1
-        return True
+        is_new = np.zeros(len(table), np.bool_)
+        for cause, rows in table.group_rows(self._get_cause).items():
+            is_new[rows] = self._select_counted(cause, table.addresses[rows], table.contents[rows])[
+                0
+            ]
+        ranked: list[tuple[int, int]] = []
+        for sample_class, rows in table.group_rows(self._get_sample_class).items():
+            rows = rows[is_new[rows]]
+            ranked += enumerate(
+                rows[: self._budget.admit_findings(sample_class, len(rows))].tolist()
+            )
+        return [row for _, row in sorted(ranked)]
 
-    def add_finding(self, finding: Finding, is_admitted: bool = False) -> bool:
-        """Return whether `finding` is new. Beyond the capacity for details, it is only counted."""
-        brief = summarize_finding(finding)
-        if not self.add_brief(brief, finding):
-            return False
-        if (is_admitted or self.admit_finding(finding)) and len(self._details) < self._max_detailed:
-            cause = self._get_cause(brief, finding)
-            self._groups[cause].detailed_count += 1
-            key = finding.kind, finding.recurrence, finding.address, finding.content
-            self._details[key] = finding, cause
-        return True
+    def add_table(self, table: FindingTable, samples: Mapping[int, Finding]) -> None:
+        """`samples` are the admitted findings, by row."""
+        self._observations.add(table.addresses, table.compute_observation_ids())
+        sampled_rows = list(samples)
+        for cause, rows in table.group_rows(self._get_cause).items():
+            rows = rows[self._add_entries(cause, table.addresses[rows], table.contents[rows])]
+            for row in rows[np.isin(rows, sampled_rows)].tolist():
+                finding, sample_class = samples[row], self._get_sample_class(table.get_facts(row))
+                key = cause.kind, cause.recurrence, finding.address, finding.content
+                self._samples[key] = _Sample(finding, cause, sample_class)
+                self._budget.keep_finding(sample_class)
+
+    def add_finding(self, finding: Finding) -> bool:
+        """Add a finding that no note has, and return whether it changed the groups."""
+        table = FindingTable.from_findings([finding])
+        is_new = self._select_counted(
+            self._get_cause(table.facts[0]), table.addresses, table.contents
+        )[0]
+        self.add_table(table, dict.fromkeys(self.admit_samples(table), finding))
+        return bool(is_new.item())
 
     def restore_finding(self, finding: Finding) -> None:
         """Add a finding of `findings.jsonl`, unless the ledger has it in any waiver state."""
-        brief = summarize_finding(finding)
-        if self._select_absent(brief, WaiverState.WAIVED).any():
-            self.add_finding(finding, is_admitted=True)
-
-    def add_brief(self, brief: BriefFindings, finding: Finding | None = None) -> int:
-        """Return the number of new findings. `finding` is the detail of a single entry."""
-        if brief.is_duplicate:
-            return 0
-        is_written = brief.contents > PREFILL_STAMP
-        parts = (brief.select_entries(mask) for mask in (is_written, ~is_written) if mask.any())
-        return sum(self._add_entries(part, self._get_cause(part, finding)) for part in parts)
+        table = FindingTable.from_findings([finding])
+        pairs = table.addresses, table.contents
+        if self.select_new(finding.kind, *pairs, WaiverState.WAIVED, finding.recurrence).item():
+            self.add_table(table, {0: finding})
 
     def select_new(
         self,
@@ -248,24 +203,6 @@ class FindingLedger:
         for other in list(WaiverState)[state + 1 :]:
             is_new &= ~self._keys[kind, other, recurrence].select_present(addresses, contents)
         return is_new
-
-    def get_detail_capacity(
-        self, kind: FindingKind, source: FindingSource, servers: Sequence[str]
-    ) -> int:
-        """Return how many more findings of a cause would be kept. No `servers` means any."""
-        count = sum(
-            group.count
-            for cause, group in self._groups.items()
-            if (cause.kind == kind or {cause.kind, kind} == _READ_KINDS)
-            and cause.source == source
-            and (not servers or cause.servers == tuple(sorted(servers)))
-        )
-        reserved = min(_RESERVED_PER_CAUSE - count, self._max_detailed - self._get_used_capacity())
-        return max(self._max_shared - self._get_used_capacity(), reserved, 0)
-
-    def has_shared_capacity(self) -> bool:
-        """Return whether a finding of any cause would be kept in detail."""
-        return self._get_used_capacity() < self._max_shared
 
     def get_groups(self) -> list[FindingGroup]:
         """Return the groups, the largest first."""
@@ -307,9 +244,6 @@ class FindingLedger:
     def write_jsonl(self, path: Path) -> None:
         write_findings(path, self.get_sorted_findings())
 
-    def _select_absent(self, brief: BriefFindings, state: WaiverState) -> BoolArray:
-        return self.select_new(brief.kind, brief.addresses, brief.contents, state, brief.recurrence)
-
     def _get_recurrences(
         self, kind: FindingKind, addresses: Int64Array, contents: Int64Array
     ) -> Int64Array:
@@ -328,38 +262,46 @@ class FindingLedger:
                 recurrences += np.any(is_reported, axis=0)
         return recurrences
 
-    def _add_entries(self, brief: BriefFindings, cause: _Cause) -> int:
-        pairs, state = (brief.addresses, brief.contents), cause.match.state
-        is_new = self._select_absent(brief, state)
-        if brief.may_be_lost:
-            is_lost = ~self.select_new(FindingKind.LOST_WRITE, *pairs, WaiverState.WAIVED)
-            self.replaced_count += int((is_new & is_lost).sum())
-            is_new &= ~is_lost
-        if not is_new.any():
-            return 0
-        brief = brief.select_entries(is_new)
-        self._remove_replaced_findings(brief, cause)
-        self._keys[brief.kind, state, brief.recurrence].add(brief.addresses, brief.contents)
-        group = self._groups.setdefault(cause, _CauseCounts())
-        if brief.may_be_lost or brief.kind in HEALABLE_KINDS or cause.match.waivers:
-            group.replaceable.add(brief.addresses, brief.contents)
-        self._update_counts(cause, brief.addresses, sign=1)
-        return len(brief.addresses)
+    def _select_counted(
+        self, cause: _Cause, addresses: Int64Array, contents: Int64Array
+    ) -> tuple[BoolArray, int]:
+        """Mark the findings that would count, and count the new ones that a known loss replaces."""
+        pairs = addresses, contents
+        is_new = self.select_new(cause.kind, *pairs, cause.match.state, cause.recurrence)
+        if not cause.may_be_lost:
+            return is_new, 0
+        is_lost = ~self.select_new(FindingKind.LOST_WRITE, *pairs, WaiverState.WAIVED)
+        return is_new & ~is_lost, int((is_new & is_lost).sum())
 
-    def _remove_replaced_findings(self, brief: BriefFindings, new_cause: _Cause) -> None:
+    def _add_entries(self, cause: _Cause, addresses: Int64Array, contents: Int64Array) -> BoolArray:
+        is_new, replaced_count = self._select_counted(cause, addresses, contents)
+        self.replaced_count += replaced_count
+        if is_new.any():
+            pairs = addresses[is_new], contents[is_new]
+            self._remove_replaced_findings(cause, *pairs)
+            self._keys[cause.kind, cause.match.state, cause.recurrence].add(*pairs)
+            group = self._groups.setdefault(cause, _CauseCounts())
+            if cause.may_be_lost or cause.kind in HEALABLE_KINDS or cause.match.waivers:
+                group.replaceable.add(*pairs)
+            self._update_counts(cause, pairs[0], sign=1)
+        return is_new
+
+    def _remove_replaced_findings(
+        self, new_cause: _Cause, addresses: Int64Array, contents: Int64Array
+    ) -> None:
         for cause, group in self._groups.items():
-            if _is_replaced(cause, new_cause) and (is_present := group.select_present(brief)).any():
-                replaced = brief.select_entries(is_present)
-                group.replaced.add(replaced.addresses, replaced.contents)
+            if not _is_replaced(cause, new_cause):
+                continue
+            if (is_present := group.select_present(addresses, contents)).any():
+                pairs = addresses[is_present], contents[is_present]
+                group.replaced.add(*pairs)
                 if cause.kind != new_cause.kind == FindingKind.LATE_HEAL:
-                    self._healed[cause.recurrence].add(replaced.addresses, replaced.contents)
-                self._update_counts(cause, replaced.addresses, sign=-1)
-                self.replaced_count += len(replaced.addresses) * (cause.kind != new_cause.kind)
-                for key in zip(
-                    replaced.addresses.tolist(), replaced.contents.tolist(), strict=True
-                ):
-                    detail = self._details.pop((cause.kind, cause.recurrence, *key), None)
-                    group.detailed_count -= detail is not None
+                    self._healed[cause.recurrence].add(*pairs)
+                self._update_counts(cause, pairs[0], sign=-1)
+                self.replaced_count += len(pairs[0]) * (cause.kind != new_cause.kind)
+                for key in zip(pairs[0].tolist(), pairs[1].tolist(), strict=True):
+                    if sample := self._samples.pop((cause.kind, cause.recurrence, *key), None):
+                        self._budget.release_finding(sample.sample_class)
 
     def _update_counts(self, cause: _Cause, addresses: Int64Array, sign: int) -> None:
         group, change = self._groups[cause], sign * len(addresses)
@@ -372,33 +314,26 @@ class FindingLedger:
         if cause.match.waivers and not cause.is_inherited:
             self._counts_by_waiver[cause.match.waivers] += change
 
-    def _get_cause(self, brief: BriefFindings, finding: Finding | None) -> _Cause:
-        other_kinds: Iterable[FindingKind] = ()
-        if brief.may_be_lost:
-            other_kinds = [FindingKind.LOST_WRITE]
-        elif _may_hide_write_kind(brief, finding):
-            other_kinds = WRITE_KINDS
-        match = self._waivers.match_finding(brief.kind, brief.source, finding, other_kinds)
-        servers = tuple(sorted(brief.servers))
-        is_inherited = brief.continuation_index not in (None, self._continuation_index)
+    def _get_cause(self, facts: FindingFacts) -> _Cause:
         return _Cause(
-            brief.kind,
-            brief.source,
-            servers,
-            brief.may_be_lost,
-            match,
-            brief.recurrence,
-            is_inherited,
+            facts.kind,
+            facts.source,
+            facts.servers,
+            FindingKind.LOST_WRITE in facts.other_kinds,
+            self._waivers.match_finding(facts),
+            facts.recurrence,
+            facts.continuation_index not in (None, self._continuation_index),
         )
+
+    def _get_sample_class(self, facts: FindingFacts) -> SampleClass:
+        state = self._waivers.match_finding(facts).state
+        return SampleClass(facts.signature, state, facts.servers)
 
     def _get_reason(self, cause: _Cause) -> str | None:
         """A waiver that has exceeded its `max_count` covers nothing of this run."""
         counts = Counter[tuple[Waiver, ...]]() if cause.is_inherited else self._counts_by_waiver
         waiver = self._waivers.select_waiver(cause.match.waivers, counts)
         return waiver.reason if waiver else None
-
-    def _get_used_capacity(self) -> int:
-        return max(self._admitted_count, len(self._details))
 
 
 def _list_replacing_kinds(cause: _Cause) -> list[FindingKind]:
@@ -420,14 +355,3 @@ def _is_replaced(old: _Cause, new: _Cause) -> bool:
             new.servers,
         )
     return new.kind == FindingKind.LOST_WRITE and old.may_be_lost
-
-
-def _may_hide_write_kind(brief: BriefFindings, finding: Finding | None) -> bool:
-    """The judge tells WRITE_KINDS from STALE_KINDS itself. The audit needs the operations."""
-    return (
-        brief.source != "read"
-        and brief.kind in STALE_KINDS
-        and not (finding and finding.operations)
-        # Zeros and the prefill stamp belong to no refused or unknown write.
-        and bool((brief.contents > PREFILL_STAMP).any())
-    )

@@ -1,66 +1,89 @@
-"""Findings as payloads of NOTE records.
+"""The table of findings and its sample, as payloads of NOTE records.
 
 A finding goes to the shard of its block, so equal findings have an order, and every reader of the
 log keeps the same one.
 """
 
-from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Mapping
 
 import numpy as np
 import zstandard
 from msgspec import Struct
 
-from stamphunt.findings.ledger import BriefFindings, FindingLedger, summarize_finding
-from stamphunt.findings.violations import get_proven_kind
-from stamphunt.judge.results import Violation
-from stamphunt.model.arrays import RecordArray
-from stamphunt.model.findings import Finding, FindingKind
+from stamphunt.findings.table import (
+    FindingFacts,
+    FindingTable,
+    concatenate_tables,
+    list_other_kinds,
+)
+from stamphunt.model.arrays import Int64Array, RecordArray
+from stamphunt.model.content import PREFILL_STAMP
+from stamphunt.model.findings import Finding, FindingKind, FindingSource
 from stamphunt.model.records import (
     FLAG_HAS_PAYLOAD,
     RecordKind,
     encode_payload,
     make_control_record,
 )
-from stamphunt.model.run import FORMAT_VERSION
+from stamphunt.model.run import HISTORY_FORMAT_VERSION
+from stamphunt.model.signature import Signature
 from stamphunt.transport.codec import ENCODER, create_decoder
 
 _NOTE_BYTES = 256 << 10
-_BRIEF_ENTRIES_PER_NOTE = 1 << 14
+_ROW_BYTES = 16
+_FACTS_BYTES = 128  # compressed
 
 
 class FindingNote(Struct, kw_only=True):
-    format_version: int = FORMAT_VERSION
-    findings: list[Finding] = []
-    brief: list[BriefFindings] = []
+    format_version: int = HISTORY_FORMAT_VERSION
+    table: FindingTable
+    samples: dict[int, Finding] = {}  # by row
     # This note and the earlier ones account for the shard's violations before this position.
     handled_position: int = 0
     is_imported: bool = False  # from the verification that preceded a continuation
-
-    def admit_findings(self, ledger: FindingLedger) -> None:
-        """Drop the findings that `ledger` has, and the detail of those beyond its capacity."""
-        findings, self.findings = self.findings, []
-        self.brief = [part for brief in self.brief for part in ledger.number_brief(brief)]
-        for finding in findings:
-            ledger.number_finding(finding)
-            brief = summarize_finding(finding)
-            if ledger.is_duplicate(finding):
-                brief.is_duplicate = True
-                # A reader needs it only to know that the violation was investigated.
-                self.brief += [brief] if finding.source == "read" else []
-            elif ledger.admit_finding(finding):
-                self.findings.append(finding)
-            else:
-                self.brief.append(brief)
-
-    def add_to_ledger(self, ledger: FindingLedger) -> None:
-        for finding in self.findings:
-            ledger.add_finding(finding, is_admitted=True)
-        for brief in self.brief:
-            ledger.add_brief(brief)
+    # Of format 2: the blocks and contents of investigated violations that have no row.
+    duplicates: list[tuple[int, int]] = []
 
 
-_DECODER = create_decoder(FindingNote)
+class _CountedFindings(Struct):
+    """Findings with one cause that a note of format 2 has without details."""
+
+    kind: FindingKind
+    source: FindingSource
+    servers: list[str]
+    addresses: Int64Array
+    contents: Int64Array
+    may_be_lost: bool = False
+    is_duplicate: bool = False
+    recurrence: int = 0
+    continuation_index: int | None = None
+
+    def create_table(self) -> FindingTable:
+        facts = [
+            FindingFacts(
+                Signature(
+                    kind=self.kind, source=self.source, wrong_replica_count=len(self.servers)
+                ),
+                tuple(sorted(self.servers)),
+                list_other_kinds(self.kind, self.source, self.may_be_lost, is_written),
+                recurrence=self.recurrence,
+                continuation_index=self.continuation_index,
+            )
+            for is_written in (False, True)
+        ]
+        indexes = (self.contents > PREFILL_STAMP).astype(np.int64)
+        return FindingTable(facts, indexes, self.addresses, self.contents)
+
+
+class _StoredNote(FindingNote, kw_only=True):
+    """A note of any format. Until format 2, it had `findings` and `brief` in place of a table."""
+
+    table: FindingTable | None = None  # type: ignore[assignment]
+    findings: list[Finding] = []
+    brief: list[_CountedFindings] = []
+
+
+_DECODER = create_decoder(_StoredNote)
 
 
 def compress_note(note: FindingNote) -> bytes:
@@ -75,53 +98,31 @@ def encode_note(note: FindingNote) -> RecordArray:
 
 
 def decode_note(data: bytes) -> FindingNote:
-    return _DECODER.decode(zstandard.decompress(data))
+    note = _DECODER.decode(zstandard.decompress(data))
+    if note.table is None:
+        tables = [item.create_table() for item in note.brief if not item.is_duplicate]
+        note.table = concatenate_tables([FindingTable.from_findings(note.findings), *tables])
+        note.samples = dict(enumerate(note.findings))
+        for item in (item for item in note.brief if item.is_duplicate):
+            note.duplicates += zip(item.addresses.tolist(), item.contents.tolist(), strict=True)
+    return note
 
 
 def split_into_notes(
-    findings: Iterable[Finding], brief: Iterable[BriefFindings]
+    table: FindingTable, samples: Mapping[int, Finding], rows: Int64Array
 ) -> Iterator[FindingNote]:
-    """Keep each note small, so that it does not delay the intents that are appended after it."""
-    note, size = FindingNote(), 0
-    for finding in findings:
-        note.findings.append(finding)
-        size += 2 * len(finding.found_bytes) + 2048
-        if size >= _NOTE_BYTES:
-            yield note
-            note, size = FindingNote(), 0
-    for item in brief:
-        for start in range(0, len(item.addresses), _BRIEF_ENTRIES_PER_NOTE):
-            part = item.select_entries(slice(start, start + _BRIEF_ENTRIES_PER_NOTE))
-            note.brief.append(part)
-            size += 16 * len(part.addresses)
-            if size >= _NOTE_BYTES:
-                yield note
-                note, size = FindingNote(), 0
-    if size:
-        yield note
-
-
-def summarize_violations(violations: Sequence[Violation]) -> BriefFindings:
-    """`violations` have one kind, and there is at least one."""
-    addresses = np.array([item.address for item in violations], np.int64)
-    contents = np.array([item.content for item in violations], np.int64)
-    kind, may_be_lost = get_proven_kind(violations[0]), violations[0].kind == FindingKind.LOST_WRITE
-    return BriefFindings(kind, "read", [], addresses, contents, may_be_lost)
-
-
-def partition_violations(
-    ledger: FindingLedger, violations: Iterable[Violation]
-) -> tuple[list[Violation], list[BriefFindings]]:
-    """Return the new violations that `ledger` can keep in detail, and the other new ones."""
-    by_kind: dict[FindingKind, list[Violation]] = defaultdict(list)
-    for violation in violations:
-        by_kind[violation.kind].append(violation)
-    detailed, brief = [], []
-    for items in by_kind.values():
-        summary = summarize_violations(items)
-        is_new = ledger.select_new(summary.kind, summary.addresses, summary.contents, recurrence=0)
-        indexes = np.flatnonzero(is_new)[: ledger.get_detail_capacity(summary.kind, "read", [])]
-        detailed += [items[index] for index in indexes.tolist()]
-        is_new[indexes] = False
-        brief.append(summary.select_entries(is_new))
-    return detailed, brief
+    """Yield `rows` in small notes, which do not delay the intents that are appended after them."""
+    sizes = np.full(len(rows), _ROW_BYTES)
+    sizes[np.unique(table.facts_indexes[rows], return_index=True)[1]] += _FACTS_BYTES
+    is_sampled = np.isin(rows, list(samples))
+    sizes[is_sampled] += np.array(
+        [2 * len(samples[row].found_bytes) + 2048 for row in rows[is_sampled].tolist()], np.int64
+    )
+    numbers = (np.cumsum(sizes) - sizes) // _NOTE_BYTES
+    for part in np.split(np.arange(len(rows)), np.flatnonzero(np.diff(numbers)) + 1):
+        if len(part):
+            indexes = np.flatnonzero(is_sampled[part]).tolist()
+            yield FindingNote(
+                table=table.select_rows(rows[part]),
+                samples={index: samples[rows.item(part[index])] for index in indexes},
+            )

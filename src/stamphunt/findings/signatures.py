@@ -2,8 +2,9 @@
 
 import math
 
-from stamphunt.findings.attribution import list_possible_causes
+from stamphunt.findings.attribution import began_after_reply, list_possible_causes
 from stamphunt.model.fault_event import STALL_ACTION, FaultEvent
+from stamphunt.model.fault_settings import DESTRUCTIVE_ACTIONS
 from stamphunt.model.findings import FILE_KINDS, Finding, Stamp
 from stamphunt.model.signature import Signature
 
@@ -13,8 +14,9 @@ _MIN_STALENESS_SECONDS = 0.01  # below it, the staleness depends mostly on the m
 _READ_AFTERMATH_SECONDS = 5.0
 
 
-def compute_signature(finding: Finding) -> Signature:
-    events = list_last_sequence(finding)
+def compute_signature(finding: Finding, events: list[FaultEvent] | None = None) -> Signature:
+    """`events` is the result of `list_last_sequence`, if the caller has it."""
+    events = list_last_sequence(finding) if events is None else events
     causes = [event for event in list_possible_causes(finding) if event in events]
     exponent = None
     if finding.staleness_seconds is not None:
@@ -31,16 +33,18 @@ def compute_signature(finding: Finding) -> Signature:
 
 
 def list_last_sequence(finding: Finding) -> list[FaultEvent]:
-    """Return the faults of the last sequence on the finding's servers, the oldest first.
+    """Return the faults of the sequence that the finding counts for, the oldest first.
 
-    The list is empty if that sequence was over before the finding's data was written. A fault
-    outside any sequence forms one with the faults that it overlaps.
+    That is the last one that hit its wrong replicas before the damage was seen. For older content,
+    a fault during the write comes first, and then one that can destroy data. The list is empty if
+    all faults were over before the data was written. A fault outside any sequence forms one with
+    the faults that it overlaps.
     """
     events = [
         event
         for event in finding.faults
         if event.action != STALL_ACTION and not event.skipped
-        if event.begin_seconds <= finding.seconds
+        if event.begin_seconds <= finding.seconds and not began_after_reply(event, finding)
     ]
     written_seconds = _estimate_write_time(finding)
     aftermath_seconds = _READ_AFTERMATH_SECONDS if finding.source == "read" else math.inf
@@ -54,12 +58,24 @@ def list_last_sequence(finding: Finding) -> list[FaultEvent]:
     causes = list_possible_causes(finding)
     if finding.list_wrong_servers():  # every replica set lists the faults of the metadata service
         causes = [event for event in causes if event.role == "server"]
-    last = max(effective, key=lambda event: (event.planned, event in causes, event.begin_seconds))
+    is_stored = bool(finding.list_wrong_servers())
+    has_missed_write = is_stored and finding.content >= 0
+
+    def rank_event(event: FaultEvent) -> tuple[bool, bool, bool, bool, float]:
+        was_open = has_missed_write and event.begin_seconds <= written_seconds <= _get_end(event)
+        is_destructive = is_stored and event.action in (*DESTRUCTIVE_ACTIONS, "power_loss")
+        return event.planned, event in causes, was_open, is_destructive, event.begin_seconds
+
+    last = max(effective, key=rank_event)
     return [
         event
         for event in events
         if (event.sequence_id and event.sequence_id == last.sequence_id)
-        or (not event.sequence_id and _get_end(event) >= last.begin_seconds)
+        or (
+            not event.sequence_id
+            and _get_end(event) >= last.begin_seconds
+            and event.begin_seconds <= _get_end(last)
+        )
     ]
 
 
@@ -73,10 +89,20 @@ def _estimate_write_time(finding: Finding) -> float:
         return -math.inf if finding.script_begin_seconds is None else finding.script_begin_seconds
     if finding.kind in FILE_KINDS and finding.source == "read":
         return finding.seconds
-    begins = [
+    if finding.write_seconds is not None:
+        return finding.write_seconds
+    position = get_write_position(finding)
+    if position is None:
+        return -math.inf
+    return finding.seconds - max(finding.position - position, 0) / 1e9
+
+
+def get_write_position(finding: Finding) -> int | None:
+    """Return the first measured begin of a write whose content `finding` expected."""
+    begins = (
         item.begin
         for item in finding.operations
         if item.type == "write" and item.timing
         if Stamp(item.writer, item.sequence) in finding.expected_stamps
-    ]
-    return finding.seconds - max(finding.position - min(begins), 0) / 1e9 if begins else -math.inf
+    )
+    return min(begins, default=None)

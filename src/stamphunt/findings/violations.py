@@ -3,9 +3,12 @@
 import math
 from collections.abc import Sequence
 
+import numpy as np
+
 from stamphunt.judge.operation_index.assembly import decode_stamp
 from stamphunt.judge.ordering.proof import compute_order_proof
 from stamphunt.judge.results import Violation
+from stamphunt.model.arrays import Int64Array
 from stamphunt.model.content import (
     FILE_NOT_FOUND,
     PREFILL_STAMP,
@@ -21,7 +24,7 @@ from stamphunt.stamp.blocks import describe_sectors, find_first_wrong_byte, gene
 
 _MAX_COMPARED_STAMPS = 16
 
-_DEFECT_DESCRIPTIONS = {
+DEFECT_DESCRIPTIONS = {
     FindingKind.TORN_BLOCK: "a mix of sectors from different writes",
     FindingKind.CORRUPT_BLOCK: "bytes that no write produced",
     FindingKind.MISDIRECTED_BLOCK: "data that was written for another location",
@@ -35,7 +38,13 @@ def describe_stamp(stamp: int) -> str:
     return "write {}:{}".format(*split_stamp(stamp))
 
 
-def get_proven_kind(violation: Violation) -> FindingKind:
+def list_violation_pairs(violations: Sequence[Violation]) -> tuple[Int64Array, Int64Array]:
+    """Return the addresses and the contents."""
+    addresses = np.array([item.address for item in violations], np.int64)
+    return addresses, np.array([item.content for item in violations], np.int64)
+
+
+def _get_proven_kind(violation: Violation) -> FindingKind:
     """A read alone proves that older content was served. Only the replicas can prove a loss."""
     return FindingKind.STALE_READ if violation.kind == FindingKind.LOST_WRITE else violation.kind
 
@@ -54,7 +63,7 @@ def summarize_file_defect(layout: Layout, address: int, content: int) -> str:
 def summarize_violation(violation: Violation, found: str, witness: str | None) -> str:
     """Return one sentence. `found` and `witness` name the content read and the proving write."""
     if violation.content < 0:
-        return f"A read returned {_DEFECT_DESCRIPTIONS.get(violation.kind, 'no valid data')}."
+        return f"A read returned {DEFECT_DESCRIPTIONS.get(violation.kind, 'no valid data')}."
     match violation.kind:
         case FindingKind.LOST_WRITE | FindingKind.STALE_READ:
             reason = f"although {witness or 'a later write'} had already replaced it"
@@ -70,16 +79,22 @@ def summarize_violation(violation: Violation, found: str, witness: str | None) -
 
 
 def build_finding(
-    layout: Layout, violation: Violation, operations: Sequence[Operation] = ()
+    layout: Layout,
+    violation: Violation,
+    operations: Sequence[Operation] = (),
+    is_sample: bool = True,
 ) -> Finding:
-    """The violating read is added to `operations` if it is missing. `replicas` is left empty."""
+    """The violating read is added to `operations` if it is missing. `replicas` is left empty.
+
+    Without `is_sample`, the bytes of a stamp are left out.
+    """
     address, content = violation.address, violation.content
     file_index, block = split_address(address)
     found_bytes = violation.found_bytes or b""
     found = describe_stamp(content)
     if violation.found_bytes is not None:
         found = f"a part of {found}"
-    elif content >= 0:
+    elif content >= 0 and is_sample:
         found_bytes = generate_block(layout, address, content)
     witness_stamp, order_proof = _find_proven_witness(violation, operations)
     witness = describe_stamp(witness_stamp) if witness_stamp else None
@@ -92,7 +107,7 @@ def build_finding(
         summary = summarize_file_defect(layout, address, content)
     read = _find_violating_read(violation, operations)
     return Finding(
-        kind=get_proven_kind(violation),
+        kind=_get_proven_kind(violation),
         may_be_lost=violation.kind == FindingKind.LOST_WRITE,
         file=layout.get_path(file_index),
         block=block,

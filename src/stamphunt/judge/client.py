@@ -15,9 +15,11 @@ from stamphunt.journal.client import JournalClient
 from stamphunt.judge import protocol
 from stamphunt.judge.connection import PING_TIMEOUT_SECONDS, JudgeConnection
 from stamphunt.judge.protocol import (
+    DecisiveOperations,
     EventBatch,
     EventRequest,
     JudgeUnavailableError,
+    OperationQuery,
     ShardStatus,
     WatermarkPendingError,
 )
@@ -52,6 +54,7 @@ _MAX_TIMEOUT_FACTOR = 16
 _MAX_RETRY_SECONDS = 0.5
 _RETURN_INTERVAL_SECONDS = 5.0
 _ADDRESSES_PER_REQUEST = 1 << 16
+_QUERIES_PER_REQUEST = 1 << 12
 
 
 class HistoryClient:
@@ -189,6 +192,27 @@ class HistoryClient:
         shard = self._layout.get_shard(address)
         request = address, self._positions[shard], list(stamps), near_position
         return await self.call(shard, protocol.GET_OPERATIONS, request)
+
+    async def get_decisive_operations(
+        self, queries: Sequence[OperationQuery]
+    ) -> DecisiveOperations:
+        """Return the answers of `find_decisive_operations`, in the order of `queries`."""
+        result = DecisiveOperations([], [0] * len(queries))
+        shards = self._layout.get_shard(np.array([query.address for query in queries], np.int64))
+
+        async def query_shard(shard: int) -> None:
+            indexes = np.flatnonzero(shards == shard).tolist()
+            for start in range(0, len(indexes), _QUERIES_PER_REQUEST):
+                part = indexes[start : start + _QUERIES_PER_REQUEST]
+                position = max(self._positions[shard], *(queries[i].position for i in part))
+                request = shard, position, [queries[index] for index in part]
+                reply = await self.call(shard, protocol.GET_DECISIVE_OPERATIONS, request)
+                for index, list_index in zip(part, reply.list_indexes, strict=True):
+                    result.list_indexes[index] = len(result.operation_lists) + list_index
+                result.operation_lists += reply.operation_lists
+
+        await asyncio.gather(*map(query_shard, np.unique(shards).tolist()))
+        return result
 
     async def explain_block(self, address: int) -> BlockExplanation:
         shard = self._layout.get_shard(address)

@@ -74,6 +74,22 @@ class EventBatch(Struct):
     next_skip_count: int = 0  # not 0 if `events` ends with a part of the events of one position
 
 
+class OperationQuery(Struct, array_like=True):
+    """A wrong content of a block, for `find_decisive_operations`."""
+
+    address: int
+    content: int
+    stamps: list[int]  # the other contents whose writes are needed
+    position: int  # of the observation; later operations decide nothing
+    reader: int = 0  # as in Violation
+    log_position: int = -1
+
+
+class DecisiveOperations(Struct):
+    operation_lists: list[list[Operation]]
+    list_indexes: list[int]  # by query; queries with equal operations share a list
+
+
 class StoredFile(Struct, frozen=True, array_like=True):
     """An immutable file, which is stored under its digest."""
 
@@ -132,6 +148,10 @@ LIST_CHANGED_BLOCKS: Method[tuple[int, int, int], Int64Array] = Method(
 # (address, min_position, stamps, near_position)
 GET_OPERATIONS: Method[tuple[int, int, list[int], int], list[Operation]] = Method(
     "judge.get_operations", tuple[int, int, list[int], int], list[Operation]
+)
+# (shard, min_position, queries)
+GET_DECISIVE_OPERATIONS: Method[tuple[int, int, list[OperationQuery]], DecisiveOperations] = Method(
+    "judge.get_decisive_operations", tuple[int, int, list[OperationQuery]], DecisiveOperations
 )
 # (address, min_position, stamp). The reply is that of `OperationFinder.find_writes_since`.
 GET_WRITES_SINCE: Method[tuple[int, int, int], list[Operation]] = Method(

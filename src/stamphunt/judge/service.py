@@ -23,13 +23,16 @@ from stamphunt.judge.follower import RecordObserver, ShardFollower
 from stamphunt.judge.heal.reports import GET_HEAL_REPORT, HealReport, build_report
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.memory import release_unused_memory
+from stamphunt.judge.operation_index.decisive import find_decisive_operations
 from stamphunt.judge.operation_index.operations import OperationFinder
 from stamphunt.judge.ordering.stage import OrderingStage
 from stamphunt.judge.protocol import (
     Checkpoint,
+    DecisiveOperations,
     EventBatch,
     EventRequest,
     JudgeUnavailableError,
+    OperationQuery,
     ShardStatus,
 )
 from stamphunt.judge.results import BlockStates, LastRead, Note
@@ -70,6 +73,10 @@ class JudgeService:
             protocol.LIST_CHANGED_BLOCKS, lambda request, _: self._list_changed_blocks(*request)
         )
         register(protocol.GET_OPERATIONS, lambda request, _: self._get_operations(*request))
+        register(
+            protocol.GET_DECISIVE_OPERATIONS,
+            lambda request, _: self._get_decisive_operations(*request),
+        )
         register(protocol.GET_WRITES_SINCE, lambda request, _: self._get_writes_since(*request))
         register(protocol.EXPLAIN_BLOCK, lambda request, _: self._explain_block(*request))
         register(GET_HEAL_REPORT, lambda request, _: self._get_heal_report(*request))
@@ -207,6 +214,14 @@ class JudgeService:
                     log_position = event.log_position if event.log_position >= 0 else log_position
             finder = OperationFinder(state.create_reader(state.log_position))
             return await finder.find_evidence(address, stamps, log_position)
+
+    async def _get_decisive_operations(
+        self, shard: int, min_position: int, queries: list[OperationQuery]
+    ) -> DecisiveOperations:
+        follower = self._get_follower(shard)
+        state = await follower.get_state(min_position)
+        with follower.guard_request(state):
+            return await find_decisive_operations(state.create_reader(state.log_position), queries)
 
     async def _get_writes_since(
         self, address: int, min_position: int, stamp: int

@@ -40,7 +40,7 @@ class FaultEvent(Struct, frozen=True, kw_only=True):
     # None while the fault lasts. A stall always has an end, which advances while it lasts.
     end_seconds: float | None = None
     heal_window_seconds: float
-    # A history position just after the heal window. Set only if a waiver names the action.
+    # A history position just after the heal window. Only for an action that a waiver can name.
     healed_position: int | None = None
     planned: bool = True
     confirmed: bool = False  # the machine reported that the fault was applied

@@ -98,6 +98,7 @@ class ReplicaEvidence(Struct, kw_only=True):
     found_stamps: list[SectorRun] = []
     found_bytes: bytes | None = None  # only if they differ from the finding's found_bytes
     error: str = ""
+    content: int | None = None  # the content ID, if the block was read
 
 
 class Operation(Struct, kw_only=True):
@@ -154,9 +155,9 @@ class Finding(Struct, kw_only=True):
     faults: list[FaultEvent] = []
     # Of an unlocated scripted file: how many servers did not hold it. `faults` includes theirs.
     uninvolved_server_count: int = 0
-    # Of a read of the load: run seconds, not before its reply. For a block, only if a waiver names
-    # an action. No fault that began later can be the cause.
+    # Run seconds, not before the reply that had the content. No later fault can be the cause.
     reply_seconds: float | None = None
+    write_seconds: float | None = None  # an estimate of when the expected content was written
     # Of `verify`, if a waiver names an action: the run seconds after which an earlier, complete
     # audit found the data correct. No fault that had ended by then can be the cause.
     verified_seconds: float | None = None

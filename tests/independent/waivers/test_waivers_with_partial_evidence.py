@@ -6,7 +6,7 @@ import pytest
 from msgspec import structs
 
 from stamphunt.findings.collector import FindingCollector
-from stamphunt.findings.waivers import check_action
+from stamphunt.findings.table import extract_facts
 from stamphunt.model.fault_event import FaultEvent
 from stamphunt.model.findings import ScriptEvidence, Stamp
 from tests.audit.recheck.test_recheck_queue import EARLY
@@ -34,7 +34,7 @@ async def test_unread_copy_does_not_rule_out_an_action(tmp_path, unread_servers)
             cluster.store.write_bytes(server, 7, b"x" * cluster.layout.block_size)
         await compare_readable_copies(cluster, unread_servers)
     (finding,) = cluster.ledger.findings
-    assert check_action("kill", structs.replace(finding, faults=[KILL])) is not False
+    assert extract_facts(structs.replace(finding, faults=[KILL])).check_action("kill") is not False
 
 
 def create_collector(cluster, continuation_index):

@@ -5,6 +5,7 @@ import asyncio
 import numpy as np
 
 from stamphunt.clock.machine import read_raw_time
+from stamphunt.findings.batch import FindingBatch
 from stamphunt.findings.collector import FindingCollector
 from stamphunt.findings.violations import build_finding
 from stamphunt.model.content import make_stamp
@@ -42,10 +43,10 @@ async def test_late_violations_may_exceed_one_frame(tmp_path, monkeypatch):
             await cluster.journal.append(0, (await late.encoder.encode_records(records, None))[0])
         await late.ship_records(is_last=True)
 
-        async def investigate(violation):
-            assert violation.found_bytes == b"x" * MIB
-            positions.append(violation.position)
-            return build_finding(layout, violation)
+        async def investigate(violations):
+            assert {item.found_bytes for item in violations} == {b"x" * MIB}
+            positions.extend(item.position for item in violations)
+            return FindingBatch.from_findings([build_finding(layout, item) for item in violations])
 
         positions = []
         collector = FindingCollector(cluster.context, cluster.history, cluster.journal, investigate)

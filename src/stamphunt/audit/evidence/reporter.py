@@ -1,14 +1,16 @@
-"""Turn proven wrong contents into findings: the first ones in detail, all of them counted."""
+"""Turn proven wrong contents into findings: all are classified alike, a sample gets its bytes."""
 
 import asyncio
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
-from stamphunt.audit.evidence.investigator import Investigator
+from stamphunt.audit.evidence.investigator import Investigator, build_findings
 from stamphunt.audit.evidence.replicas import ReplicaContents
 from stamphunt.audit.extent_map import Servers
 from stamphunt.audit.worker.observation import Observation
+from stamphunt.findings.batch import FindingBatch
 from stamphunt.findings.classification import (
     MAX_FAULTS,
     ReplicaState,
@@ -19,12 +21,13 @@ from stamphunt.findings.classification import (
     refine_finding,
 )
 from stamphunt.findings.collector import FindingCollector
-from stamphunt.findings.ledger import BriefFindings
 from stamphunt.findings.requests import create_request
 from stamphunt.findings.violations import summarize_file_defect
+from stamphunt.findings.waivers import WaiverState
 from stamphunt.judge.ordering.proof import compute_order_proof
+from stamphunt.judge.protocol import OperationQuery
 from stamphunt.model.arrays import BoolArray, Int64Array
-from stamphunt.model.content import MISSING, Defect, decode_file_size, split_stamp
+from stamphunt.model.content import MISSING, PREFILL_STAMP, Defect, decode_file_size, split_stamp
 from stamphunt.model.findings import (
     DEFECT_KINDS,
     STALE_KINDS,
@@ -32,11 +35,12 @@ from stamphunt.model.findings import (
     Finding,
     FindingKind,
     FindingSource,
+    Operation,
     ReplicaEvidence,
     Stamp,
     classify_content,
 )
-from stamphunt.model.layout import split_address
+from stamphunt.model.layout import FILE_SHIFT, split_address
 from stamphunt.model.run import RunSpec
 from stamphunt.model.timeline import FaultView
 from stamphunt.stamp.blocks import describe_sectors, find_first_wrong_byte
@@ -44,9 +48,7 @@ from stamphunt.stamp.blocks import describe_sectors, find_first_wrong_byte
 _KINDS = list(FindingKind)
 _DEFECT_CODES = np.array([0, *(_KINDS.index(DEFECT_KINDS[defect]) for defect in Defect)])
 _MAX_EXPECTED_STAMPS = 64
-_FINDINGS_PER_STEP = 32
-_DETAIL_BYTES_PER_REPORT = 16 << 20
-_LOOKUP_SECONDS = 5.0  # per report; later findings go without their operations
+_BLOCKS_PER_BATCH = 1 << 16
 _REPLICA_READ_SECONDS = 30.0
 
 
@@ -64,10 +66,13 @@ class _Evidence:
     heal_seconds: float | None = None  # makes the findings `late_heal`
     listed_servers: Servers = ()  # only if a silent or moving peer limited the comparison
 
-    def select_possibly_lost(self) -> BoolArray:
-        """Mark the blocks of a limited comparison that has found no correct copy."""
-        result: BoolArray = np.logical_and.reduce(~self.is_correct) & bool(self.listed_servers)
-        return result
+    def list_expected_stamps(self, index: int) -> list[int]:
+        """The contents of the replicas survive the truncation of a long list."""
+        legal = self.observation.history.states.get_stamps(index)
+        if len(legal) <= _MAX_EXPECTED_STAMPS:
+            return legal
+        held = set(self.replicas.contents[:, index].tolist())
+        return sorted(sorted(legal, key=lambda stamp: stamp not in held)[:_MAX_EXPECTED_STAMPS])
 
 
 class Reporter:
@@ -85,7 +90,7 @@ class Reporter:
         self._faults = faults
         self._registry = investigator.locator.registry
         self._file_defects: set[tuple[int, int]] = set()  # reported: file index and content ID
-        self._lock = asyncio.Lock()  # so that the ledger's capacity is not spent twice
+        self._lock = asyncio.Lock()  # so that a `late_heal` never overtakes its mismatch
 
     def get_finding_count(self) -> int:
         return self._collector.ledger.count
@@ -150,7 +155,7 @@ class Reporter:
     async def report_findings(self, findings: list[Finding]) -> None:
         async with self._lock:
             if findings:
-                await self._collector.report(findings, [])
+                await self._collector.report(findings)
 
     async def report_under_replication(self, findings: list[Finding]) -> None:
         """Add what the remaining copies hold to `findings`, and report them."""
@@ -234,12 +239,9 @@ class Reporter:
         self, client_index: int, observation: Observation, summary: str = ""
     ) -> None:
         """Report every block of `observation`."""
-        lost_code = _KINDS.index(FindingKind.LOST_WRITE)
-        codes = _get_codes(observation.rows[0], np.array(lost_code))
-        is_new = self._select_new(observation.addresses, observation.rows[0], codes)
-        if not is_new.any():
+        lost_code, reader = _KINDS.index(FindingKind.LOST_WRITE), self._investigator.reader
+        if not len(observation.addresses):
             return
-        observation, reader = observation.select_blocks(is_new), self._investigator.reader
         for replicas in await reader.read_replicas(observation.addresses, _REPLICA_READ_SECONDS):
             blocks = observation.select_blocks(replicas.is_held)
             is_legal = blocks.history.select_legal(replicas.contents)
@@ -252,15 +254,6 @@ class Reporter:
             is_selected = np.ones(len(found), np.bool_)
             await self._report_blocks(evidence, found, codes, is_selected, blocks.invalid_bytes[0])
 
-    def _select_new(self, addresses: Int64Array, found: Int64Array, codes: Int64Array) -> BoolArray:
-        is_new = np.ones(len(found), np.bool_)
-        for code in np.unique(codes).tolist():
-            kind, mask = _KINDS[code], codes == code
-            for known_kind in (kind, *WRITE_KINDS) if kind in STALE_KINDS else (kind,):
-                ledger = self._collector.ledger
-                is_new[mask] &= ledger.select_new(known_kind, addresses[mask], found[mask])
-        return is_new
-
     async def _report_blocks(
         self,
         evidence: _Evidence,
@@ -269,109 +262,151 @@ class Reporter:
         is_selected: BoolArray,
         kept: dict[int, bytes],
     ) -> None:
-        if not is_selected.any():
-            return
-        addresses = evidence.observation.addresses
-        weights = 1 << np.arange(len(evidence.replicas.servers))
-        causes = (weights @ evidence.is_wrong.astype(np.int64)) * len(_KINDS) + codes
-        is_mismatch = codes == _KINDS.index(FindingKind.REPLICA_MISMATCH)
-        causes = 2 * causes + (is_mismatch & evidence.select_possibly_lost())
-        has_bytes = (found >= MISSING) | np.isin(addresses, np.fromiter(kept, np.int64))
-        async with self._lock:
-            indexes = np.flatnonzero(is_selected)
-            indexes = indexes[self._select_new(addresses[indexes], found[indexes], codes[indexes])]
-            deadline = asyncio.get_running_loop().time() + _LOOKUP_SECONDS
-            for cause in np.unique(causes[indexes]).tolist():
-                (mask, code), may_be_lost = divmod(cause // 2, len(_KINDS)), bool(cause % 2)
-                servers = [s for row, s in enumerate(evidence.replicas.servers) if mask >> row & 1]
-                names = [self._registry.get_name(server) for server in servers]
-                kind, extents = _KINDS[code], indexes[causes[indexes] == cause]
-                capacity = self._collector.ledger.get_detail_capacity(kind, evidence.source, names)
-                detailed = extents[has_bytes[extents]][:capacity]
-                await self._report_details(evidence, kind, detailed, found, kept, deadline)
-                if len(rest := np.setdiff1d(extents, detailed, assume_unique=True)):
-                    brief = BriefFindings(
-                        kind, evidence.source, names, addresses[rest], found[rest], may_be_lost
+        if len(selected := np.flatnonzero(is_selected)):
+            async with self._lock:
+                for start in range(0, len(selected), _BLOCKS_PER_BATCH):
+                    indexes = selected[start : start + _BLOCKS_PER_BATCH]
+                    batch = await self._create_batch(
+                        evidence, indexes, found[indexes], codes[indexes], kept
                     )
-                    await self._collector.report([], [brief])
+                    await self._collector.report_batch(batch)
 
-    async def _report_details(
+    async def _create_batch(
         self,
         evidence: _Evidence,
-        kind: FindingKind,
         indexes: Int64Array,
         found: Int64Array,
+        codes: Int64Array,
         kept: dict[int, bytes],
-        lookup_deadline: float,
-    ) -> None:
-        loop = asyncio.get_running_loop()
-        findings: list[Finding] = []
-        for start in range(0, len(indexes), _FINDINGS_PER_STEP):
-            has_time = start == 0 or loop.time() < lookup_deadline
-            findings += await asyncio.gather(
-                *(
-                    self._build_finding(evidence, kind, index, int(found[index]), kept, has_time)
-                    for index in indexes[start : start + _FINDINGS_PER_STEP].tolist()
-                )
-            )
-            if len(findings) * 4 * self._layout.block_size >= _DETAIL_BYTES_PER_REPORT:
-                await self._collector.report(findings, [])
-                findings = []
-        if findings:
-            await self._collector.report(findings, [])
+    ) -> FindingBatch:
+        """Return one row for each of the blocks at `indexes`, which hold `found`."""
+        states, addresses = (
+            evidence.observation.history.states,
+            evidence.observation.addresses[indexes],
+        )
+        codes = self._adopt_write_kinds(addresses, found, codes)
+        operation_lists, list_indexes = await self._look_up_operations(evidence, indexes, found)
 
-    async def _build_finding(
+        def build_row(row: int, is_sample: bool = False) -> Finding:
+            kind, operations = _KINDS[codes[row]], operation_lists[list_indexes[row]]
+            block = indexes.item(row), found.item(row)
+            return self._build_finding(evidence, kind, *block, operations, kept, is_sample)
+
+        async def build_samples(rows: list[int]) -> list[Finding]:
+            await self._read_missing_bytes(addresses[rows], found[rows], kept)
+            findings = await build_findings(lambda row: build_row(row, is_sample=True), rows)
+            positions = np.maximum(states.changed_positions[indexes[rows]], 0).tolist()
+            await self._investigator.add_nearby_operations(findings, positions)
+            return findings
+
+        keys = _create_evidence_keys(evidence, indexes, found, kept)
+        _, first_rows, template_indexes = np.unique(
+            _pack_columns([codes, list_indexes, *keys]), return_index=True, return_inverse=True
+        )
+        templates = await build_findings(build_row, first_rows.tolist())
+        return FindingBatch(templates, template_indexes, addresses, found, build_samples)
+
+    def _adopt_write_kinds(
+        self, addresses: Int64Array, found: Int64Array, codes: Int64Array
+    ) -> Int64Array:
+        """Old content keeps the kind that the judge has given to a read of it."""
+        is_stale = np.isin(codes, [_KINDS.index(kind) for kind in STALE_KINDS])
+        for kind in WRITE_KINDS:
+            is_new = self._collector.ledger.select_new(kind, addresses, found, WaiverState.WAIVED)
+            codes = np.where(is_stale & ~is_new, _KINDS.index(kind), codes)
+        return codes
+
+    async def _look_up_operations(
+        self, evidence: _Evidence, indexes: Int64Array, found: Int64Array
+    ) -> tuple[list[list[Operation]], Int64Array]:
+        """Return the distinct lists of decisive operations, and the index of each block's list."""
+        observation = evidence.observation
+        states = observation.history.states
+        last_stamps = states.stamps[states.offsets[indexes + 1] - 1]
+        rows = np.flatnonzero(np.maximum(last_stamps, found) > PREFILL_STAMP)
+        queries = [
+            OperationQuery(
+                address,
+                content,
+                evidence.list_expected_stamps(index),
+                observation.end_positions[self._layout.get_shard(address)],
+            )
+            for index, address, content in zip(
+                indexes[rows].tolist(),
+                observation.addresses[indexes[rows]].tolist(),
+                found[rows].tolist(),
+                strict=True,
+            )
+        ]
+        operations = await self._investigator.get_decisive_operations(queries)
+        list_indexes = np.full(len(indexes), len(operations.operation_lists))
+        list_indexes[rows] = operations.list_indexes
+        return [*operations.operation_lists, []], list_indexes
+
+    async def _read_missing_bytes(
+        self, addresses: Int64Array, found: Int64Array, kept: dict[int, bytes]
+    ) -> None:
+        """Add to `kept` the invalid bytes that a large scan has dropped, if a replica has them."""
+        pairs = zip(addresses.tolist(), found.tolist(), strict=True)
+        missing = {key: content for key, content in pairs if content < MISSING and key not in kept}
+        while missing:  # a scanner keeps a limited number of bytes in each scan
+            addresses, reader = np.array(sorted(missing)), self._investigator.reader
+            for replicas in await reader.read_replicas(addresses, _REPLICA_READ_SECONDS):
+                held = addresses[replicas.is_held].tolist()
+                for row, data in zip(
+                    replicas.contents.tolist(), replicas.invalid_bytes, strict=True
+                ):
+                    for address, content in zip(held, row, strict=True):
+                        if content == missing.get(address) and address in data:
+                            kept[address] = data[address]
+                            del missing[address]
+            if len(missing) == len(addresses):
+                return
+
+    def _build_finding(
         self,
         evidence: _Evidence,
         kind: FindingKind,
         index: int,
         content: int,
+        operations: list[Operation],
         kept: dict[int, bytes],
-        include_operations: bool,
+        is_sample: bool,
     ) -> Finding:
         layout, observation = self._layout, evidence.observation
-        address = int(observation.addresses[index])
-        legal = observation.history.states.get_stamps(index)
-        # The contents of the replicas must survive the truncation of a long list.
+        address, expected = observation.addresses.item(index), evidence.list_expected_stamps(index)
         held = set(evidence.replicas.contents[:, index].tolist())
-        expected = sorted(sorted(legal, key=lambda stamp: stamp not in held)[:_MAX_EXPECTED_STAMPS])
-        data = get_block_bytes(layout, address, content, kept)
+        data = get_block_bytes(layout, address, content, kept, is_sample)
         others = [stamp for stamp in expected if stamp != content]
         if kind == FindingKind.LATE_HEAL:  # its summary begins like that of the replaced finding
             kind = classify_content(content) if content < 0 else FindingKind.REPLICA_MISMATCH
-        finding = self.create_finding(
-            kind,
-            evidence.source,
-            address,
-            content,
-            expected,
-            evidence.listed_servers or evidence.replicas.servers,
-        )
+        servers = evidence.listed_servers or evidence.replicas.servers
+        finding = self.create_finding(kind, evidence.source, address, content, expected, servers)
         if kind == FindingKind.REPLICA_MISMATCH and evidence.listed_servers:
-            finding.may_be_lost = bool(evidence.select_possibly_lost()[index])
+            finding.may_be_lost = not evidence.is_correct[:, index].any()
         finding.summary = evidence.summary
         finding.position = observation.end_positions[layout.get_shard(address)]
         finding.found_bytes, finding.found_stamps = data, describe_sectors(data, layout, address)
         if data:
             finding.first_wrong_byte = find_first_wrong_byte(layout, address, data, others)
         states = evidence.is_correct[:, index], evidence.is_wrong[:, index]
-        self._add_replicas(finding, evidence.replicas, index, *states)
+        self._add_replicas(finding, evidence.replicas, index, *states, is_sample)
         finding.replicas += [
             ReplicaEvidence(server=self._registry.get_name(server), state="unreachable")
             for server in evidence.listed_servers
             if server not in evidence.replicas.servers
         ]
-        if include_operations:
-            changed_position = int(observation.history.states.changed_positions[index])
-            finding.operations = await self._investigator.get_operations(
-                address, [content, *expected], max(changed_position, 0)
-            )
-            finding.order_proof = compute_order_proof(finding.operations, [content, *expected[:1]])
-        if held <= set(legal) and evidence.source == "audit":
+        finding.operations = list(operations)
+        finding.order_proof = compute_order_proof(operations, [content, *expected[:1]])
+        if held <= set(expected) and evidence.source == "audit":
             mark_newest_minority(finding, held)
         if evidence.client_index is not None:
-            finding.request = create_request(self._spec, evidence.client_index, finding.block, 1)
+            if is_sample:
+                finding.request = create_request(
+                    self._spec, evidence.client_index, finding.block, 1
+                )
             locate_fault(finding, is_healing=False, is_settled=True)
+        self._investigator.add_faults(finding, servers)
         refine_finding(finding)
         if evidence.heal_seconds is not None:
             finding.kind, finding.heal_seconds = (
@@ -388,18 +423,49 @@ class Reporter:
         column: int,
         is_correct: BoolArray,
         is_wrong: BoolArray,
+        is_sample: bool = True,
     ) -> None:
         for row, server in enumerate(replicas.servers):
             state: ReplicaState = "correct" if is_correct[row] else "overwritten"
             if is_wrong[row] or not replicas.is_known[row, column]:
                 state = "wrong" if is_wrong[row] else "unreachable"
             content, name = int(replicas.contents[row, column]), self._registry.get_name(server)
-            data = get_block_bytes(
-                self._layout, finding.address, content, replicas.invalid_bytes[row]
-            )
+            kept = replicas.invalid_bytes[row]
+            data = get_block_bytes(self._layout, finding.address, content, kept, is_sample)
             finding.replicas.append(
                 describe_replica(self._layout, finding, name, state, content, data)
             )
+
+
+def _create_evidence_keys(
+    evidence: _Evidence, indexes: Int64Array, found: Int64Array, kept: dict[int, bytes]
+) -> list[Int64Array]:
+    """Return columns in which blocks with equal operations differ if their findings may differ.
+
+    The summary describes invalid bytes that were kept. Of other ones, only the defect matters.
+    """
+    addresses, replicas = evidence.observation.addresses[indexes], evidence.replicas
+    states = evidence.observation.history.states
+    # The first legal stamp is zeros, the prefill or a write. The operations have all other ones.
+    first_stamps, stamp_counts = (
+        states.stamps[states.offsets[indexes]],
+        np.diff(states.offsets)[indexes],
+    )
+    has_bytes = (found < 0) & np.isin(addresses, np.fromiter(kept, np.int64))
+    contents = np.vstack((found, replicas.contents[:, indexes]))
+    flags = (contents[1:] == found) + 2 * replicas.is_known[:, indexes]
+    flags += 4 * evidence.is_correct[:, indexes] + 8 * evidence.is_wrong[:, indexes]
+    return [
+        np.where(has_bytes, ~addresses, addresses >> FILE_SHIFT),
+        first_stamps,
+        stamp_counts,
+        *np.where(contents < 0, -(-contents & 7), contents),
+        *flags,
+    ]
+
+
+def _pack_columns(columns: list[Int64Array]) -> NDArray[np.void]:
+    return np.column_stack(columns).view(f"V{8 * len(columns)}").ravel()
 
 
 def _get_codes(found: Int64Array, stale_codes: Int64Array) -> Int64Array:

@@ -141,11 +141,8 @@ class FileAuditEnvironment:
             return await self.inspector.inspect_copies(entry, self.get_spans(entry), is_cached)
 
     async def collect_evidence(self, entry: ScriptEntry) -> ScriptInspection:
-        """Locate the files after a client's illegal answer, and read them if a finding needs it."""
-        if self.ledger.has_shared_capacity() or self.spec.scenario.waivers:
-            return await self.inspect_copies(entry)
-        async with self.slots:
-            return await self.inspector.locate_files(entry)
+        """Read the copies after a client's illegal answer."""
+        return await self.inspect_copies(entry)
 
     def may_move_copies(self) -> bool:
         """Return whether a copy may replace one of another server, and so depend on its faults."""

@@ -44,6 +44,34 @@ def get_absorbable_files(
     return list(files[len(files) - int(totals.searchsorted(buffer_entries, "right")) :])
 
 
+def pair_covered_keys(
+    starts: Int64Array, ends: Int64Array, sorted_keys: Int64Array
+) -> tuple[Int64Array, Int64Array]:
+    """Return the indexes of each range `[starts[i], ends[i])` and of each key within it."""
+    first_keys = sorted_keys.searchsorted(starts)
+    counts = sorted_keys.searchsorted(ends) - first_keys
+    offsets = np.repeat(first_keys - np.cumsum(counts) + counts, counts)
+    return np.repeat(np.arange(len(starts)), counts), offsets + np.arange(len(offsets))
+
+
+def _decode_block_ranges(entries: Int64Array) -> tuple[Int64Array, Int64Array]:
+    """Return the first block key of each entry of a length class, and a key after its last one."""
+    key, key_classes = entries >> keys.KEY_SHIFT, entries >> keys.CLASS_SHIFT
+    starts = key >> 4 & keys.BLOCK_KEY_MASK
+    return starts, starts + ((key & 15) + 1 << 4 * np.maximum(key_classes - 1, 0))
+
+
+def _make_block_bounds(blocks: Int64Array) -> list[tuple[int, int]]:
+    """Return disjoint bounds for the entries that may cover one of the ascending block keys."""
+    bounds = []
+    for key_class in range(keys.LENGTH_CLASS_COUNT):
+        gaps = np.flatnonzero(np.diff(blocks) > 16**key_class)
+        firsts = np.maximum(blocks[np.append(0, gaps + 1)] + 1 - 16**key_class, 0)
+        for first, last in zip(firsts.tolist(), blocks[np.append(gaps, -1)].tolist(), strict=True):
+            bounds.append(_make_bounds(key_class, first << 4, last << 4 | 15))
+    return bounds
+
+
 def _make_bounds(key_class: int, first_key: int, last_key: int) -> tuple[int, int]:
     base = key_class << keys.CLASS_SHIFT
     return base + (first_key << keys.KEY_SHIFT), base + (last_key + 1 << keys.KEY_SHIFT)
@@ -123,19 +151,14 @@ class OperationIndex(FailureGuard):
     ) -> tuple[list[int], bool]:
         """Return the block's pages around `position`, and whether later ones were left out."""
         block = keys.compute_block_key(address, self._file_blocks)
-        bounds = [
-            _make_bounds(key_class, max(block + 1 - 16**key_class, 0) << 4, block << 4 | 15)
-            for key_class in range(keys.LENGTH_CLASS_COUNT)
-        ]
+        bounds = _make_block_bounds(np.array([block]))
         page = position // PAGE_RECORDS
         before: set[int] = set()
         after: set[int] = set()
         for start, ranges in self._search_runs(bounds):
-            for key_class, entries in enumerate(ranges):
+            for entries in ranges:
                 if len(entries):
-                    key = entries >> keys.KEY_SHIFT
-                    length = (key & 15) + 1 << 4 * max(key_class - 1, 0)
-                    covers = (key >> 4 & keys.BLOCK_KEY_MASK) + length > block
+                    covers = _decode_block_ranges(entries)[1] > block
                     found = np.unique(_get_pages(entries[covers], start))
                     split = int(found.searchsorted(page, "right"))
                     before.update(found[max(split - count_before - 1, 0) : split].tolist())
@@ -144,6 +167,29 @@ class OperationIndex(FailureGuard):
                 break
         pages = sorted(before)[-count_before:] + sorted(after)[:count_after]
         return pages, len(after) > count_after
+
+    def find_following_pages(
+        self, addresses: Int64Array, first_pages: Int64Array, max_count: int
+    ) -> set[int]:
+        """Return the first `max_count` pages of each block, from its item of `first_pages` on."""
+        if not len(addresses):
+            return set()
+        blocks = np.array(
+            [keys.compute_block_key(address, self._file_blocks) for address in addresses.tolist()]
+        )
+        order = np.argsort(blocks)
+        blocks, first_pages = blocks[order], first_pages[order]
+        pairs = [np.zeros(0, np.int64)]  # the index in `blocks` is in the high half
+        for start, ranges in self._search_runs(_make_block_bounds(blocks)):
+            entries = np.concatenate(ranges)
+            rows, owners = pair_covered_keys(*_decode_block_ranges(entries), blocks)
+            pages = _get_pages(entries, start)[rows]
+            pairs.append((owners << 32 | pages)[pages >= first_pages[owners]])
+            if start // PAGE_RECORDS < first_pages.min():
+                break
+        owners, pages = np.divmod(np.unique(np.concatenate(pairs)), 1 << 32)
+        is_early = np.arange(len(owners)) - owners.searchsorted(owners) < max_count
+        return set(np.unique(pages[is_early]).tolist())
 
     def find_stamp_pages(self, stamps: Collection[int]) -> set[int]:
         """Return the pages with any record of the writes of `stamps`.

@@ -64,7 +64,7 @@ class OperationFinder:
         pages = sorted(await reader.find_writer_pages(None, 0))
         # The records of the last of these pages may all be after `end_position`.
         pages = [page for page in pages if page * PAGE_RECORDS < reader.end_position][-2:]
-        return int((await reader.read_entries(pages, _select_writer_ends))["end"].max(initial=-1))
+        return int((await reader.read_entries(pages, select_writer_ends))["end"].max(initial=-1))
 
     async def _find_writes(
         self, address: int, stamp_pages: set[int], max_page_count: int
@@ -85,7 +85,7 @@ class OperationFinder:
         incomplete = {entry.operation for entry in selected} - {
             key
             for key, item in assemble_operations(selected, address).items()
-            if not _is_unsettled(item)
+            if not is_unsettled(item)
         }
         other_pages = await reader.find_stamp_pages(incomplete) - pages
         selected += list_entries(await reader.read_entries(other_pages, select_entries))
@@ -137,7 +137,7 @@ class OperationFinder:
 
         operations = assemble_operations(selected, address)
         candidates = [
-            key for key, item in operations.items() if not (has_later_pages and _is_unsettled(item))
+            key for key, item in operations.items() if not (has_later_pages and is_unsettled(item))
         ]
         nearest = sorted(candidates, key=lambda key: _get_distance(operations[key], position))
         # More than `limit` operations may overlap the violating read at `log_position`.
@@ -154,12 +154,12 @@ class OperationFinder:
     ) -> dict[int, Operation]:
         """Assemble `selected` again with the closes and fences of unsettled `operations`."""
         reader = self._reader
-        if unsettled := {key for key, item in operations.items() if _is_unsettled(item)}:
+        if unsettled := {key for key, item in operations.items() if is_unsettled(item)}:
             writer_pages = await reader.find_writer_pages(
                 {operations[key].writer for key in unsettled},
                 min(entry.log_position for entry in selected if entry.operation in unsettled),
             )
-            controls = list_entries(await reader.read_entries(writer_pages, _select_writer_ends))
+            controls = list_entries(await reader.read_entries(writer_pages, select_writer_ends))
             operations = assemble_operations(sorted([*selected, *controls]), address)
         return operations
 
@@ -172,7 +172,7 @@ def _select_requests(addresses: Int64Array, entries: RecordArray) -> RecordArray
     )
 
 
-def _select_writer_ends(entries: RecordArray) -> RecordArray:
+def select_writer_ends(entries: RecordArray) -> RecordArray:
     kinds = RecordKind.WRITER_CLOSED, RecordKind.WRITER_FENCED
     return select_rows(entries, np.isin(entries["kind"], kinds))
 
@@ -186,7 +186,7 @@ def _select_window(entries: RecordArray, pages: Iterable[int]) -> RecordArray:
     return window
 
 
-def _is_unsettled(operation: Operation) -> bool:
+def is_unsettled(operation: Operation) -> bool:
     return operation.outcome == "open" or (operation.outcome == "unknown" and not operation.fence)
 
 
