@@ -213,7 +213,7 @@ class ScriptShardAuditor:
         now = self._environment.faults.get_time()
         needs_read_back = self._read_back_seconds < self.compute_step_deadline() <= now
         async for ended in self._iterate_scripts():
-            await self._add_copy_digests(ended)
+            await self._update_copy_digests(ended)
             entries = [item for item in ended if item.script_id not in self._queue.reported_ids]
             if not await self._compare_entries(entries, is_counted=False):
                 return
@@ -230,13 +230,13 @@ class ScriptShardAuditor:
             await asyncio.sleep(self._spec.contract.metadata_cache_window)
             await self.read_back_scripts(is_repeat=True)
 
-    async def _add_copy_digests(self, entries: list[ScriptEntry]) -> None:
-        """The read-back may have changed the damage of a reported script."""
+    async def _update_copy_digests(self, entries: list[ScriptEntry]) -> None:
+        """The read-back may have changed or repaired the damage of a reported script."""
         if self._environment.collector.can_record_damage():
             entries = [item for item in entries if item.script_id in self._queue.reported_ids]
             inspections = await gather_results(map(self._environment.inspect_copies, entries))
             for entry, inspection in zip(entries, inspections, strict=True):
-                self._queue.copy_digests |= inspection.compute_digests(entry.script_id)
+                self._queue.update_digests(entry.script_id, inspection)
 
     def _get_fault_times(self) -> tuple[float, float]:
         health = self._environment.faults.health

@@ -95,7 +95,16 @@ class ScriptRecheckQueue:
         self.unplaced_names: dict[ScriptId, str] = {}
         self.retried_copy_count = 0
         self.reported_ids: set[ScriptId] = set()
-        self.copy_digests: set[int] = set()  # of the wrong copies of `reported_ids`
+        self._digests: dict[ScriptId, set[int]] = {}  # of the wrong copies of `reported_ids`
+
+    @property
+    def copy_digests(self) -> set[int]:
+        return set[int]().union(*self._digests.values())
+
+    def update_digests(self, script_id: ScriptId, inspection: ScriptInspection) -> None:
+        """Damage that has been repaired is new damage if it returns."""
+        known = set() if inspection.is_clean() else self._digests.get(script_id, set())
+        self._digests[script_id] = known | inspection.compute_digests(script_id)
 
     @property
     def is_busy(self) -> bool:
@@ -205,7 +214,7 @@ class ScriptRecheckQueue:
         self.retried_copy_count += len(inspection.copies)
         if any(copy.finding for copy in suspect.copies.values()):
             self.reported_ids.add(script_id)
-            self.copy_digests |= digests
+            self._digests.setdefault(script_id, set()).update(digests)
         if inspection.unplaced_name:
             self.unplaced_names[script_id] = inspection.unplaced_name
 
