@@ -17,12 +17,12 @@ import uvloop
 from stamphunt.agent.spawner import Exited, Start
 from stamphunt.agent.stall_monitor import StallMonitor
 from stamphunt.cli.main import run_command_line
-from stamphunt.deployment import entry_points, machine_agent, plan
+from stamphunt.deployment import entry_points, machine_agent, owner_storage, plan
 from stamphunt.deployment import machine as deployment_machine
 from stamphunt.runtime.metrics import Metrics
 from tests.support.simulation.loop import CURRENT_PROCESS, Process
 from tests.support.simulation.network import Fabric, SimulatedNetwork
-from tests.support.simulation.whole_run.system import ProcessEnded
+from tests.support.simulation.whole_run.system import ProcessEnded, replace_function
 
 _MAX_COMMAND_SECONDS = 900.0
 _CRASH_MESSAGE = "the simulated machine crashed"
@@ -100,6 +100,8 @@ class SimulatedMachine:
         machine_agent.configure_logging = lambda *_: None
         uvloop.run = lambda coroutine: loop.run_until_complete(self._run_agent(coroutine))
         self._replace_process_functions()
+        self._owner_tokens = []
+        replace_function(owner_storage.exchange_stored_token, self._exchange_owner_token)
 
     def run_command(self, *arguments):
         """Run `stamphunt` with `arguments`."""
@@ -111,6 +113,12 @@ class SimulatedMachine:
             exit_code = run_command_line([*map(str, arguments)])
         logging.info("exit code %d: %s", exit_code, messages.getvalue())
         return CommandResult(exit_code, output.buffer.getvalue(), messages.getvalue())
+
+    def _exchange_owner_token(self, _directory, _spec, _cluster, known, new_token, _timeout):
+        """The real function forks, so the store in memory would not keep its writes."""
+        if new_token is not None and all(token in known for token in self._owner_tokens):
+            self._owner_tokens = [new_token]
+        return self._owner_tokens
 
     def _replace_process_functions(self):
         exit_for_real, run_for_real, wait_for_real = os._exit, subprocess.run, os.waitpid
