@@ -61,8 +61,9 @@ class StoreCall:
 class RecordedCopies(dict):
     """A tree by server. `states` has the whole dictionary as of each of `times`."""
 
-    def __init__(self, servers, tree):
+    def __init__(self, loop, servers, tree):
         super().__init__(dict.fromkeys(servers, tree))
+        self._loop = loop  # a test may change a copy between two commands, while it is stopped
         self.times, self.states = [-math.inf], [dict(self)]
 
     def __setitem__(self, server, tree):
@@ -74,16 +75,16 @@ class RecordedCopies(dict):
         self._record_state()
 
     def _record_state(self):
-        self.times.append(asyncio.get_running_loop().time())
+        self.times.append(self._loop.time())
         self.states.append(dict(self))
 
 
 class ReplicaGroup:
-    def __init__(self, name, servers, tree, pages):
+    def __init__(self, loop, name, servers, tree, pages):
         self.name = name  # the path of a block file, or the prefix of a script's paths
         self.pages = pages  # of an extent; None for a script
         self.expected = tree  # what a store without a defect holds
-        self.copies = RecordedCopies(servers, tree)
+        self.copies = RecordedCopies(loop, servers, tree)
         self.backlogs = defaultdict(list)  # by server: the changes that it has not applied yet
         self.past_servers = set(servers)
         self.inode_numbers = itertools.count(BLOCK_FILE_INODE + 1)
@@ -169,7 +170,7 @@ class SimulatedStore:
     def _add_group(self, name, index, tree, pages):
         if (name, index) not in self.groups:
             servers = self._random.sample(DATA_SERVERS, REPLICA_COUNT)
-            self.groups[name, index] = ReplicaGroup(name, servers, tree, pages)
+            self.groups[name, index] = ReplicaGroup(self.loop, name, servers, tree, pages)
         return self.groups[name, index]
 
     def check_placement_service(self):
