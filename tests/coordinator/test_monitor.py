@@ -228,14 +228,14 @@ def test_short_outage_within_the_margin_extends_no_heal_window(simulate):
     simulate(check_machines)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="heartbeats sample the link")
-def test_outages_between_the_heartbeats_are_recorded(simulate):
+@pytest.mark.parametrize("has_outages", [False, True])
+def test_outages_between_the_heartbeats_look_like_a_healthy_link(simulate, has_outages):
     async def check_machines(machines):
         for _ in range(20):
             await asyncio.sleep(0.25)
-            await machines.cut_link(0.5)
+            await (machines.cut_link if has_outages else asyncio.sleep)(0.5)
             await asyncio.sleep(0.25)
-        assert machines.list_events() or machines.timeline.health.get_stall_seconds()
+        assert (machines.list_events(), machines.timeline.health.stalls) == ([], {})
 
     simulate(check_machines)
 

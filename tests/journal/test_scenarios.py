@@ -7,6 +7,7 @@ import pytest
 
 from stamphunt.journal.protocol import GET_STATUS
 from stamphunt.transport.connection import REQUEST_COUNTS
+from tests.support.journal import LogChecker
 from tests.support.simulation.cluster import SETTINGS, SimulatedCluster
 from tests.support.simulation.loop import SimulatedLoop
 from tests.support.simulation.network import METADATA
@@ -261,26 +262,28 @@ async def test_destroying_all_copies_of_an_open_segment_leaves_a_gap(age_seconds
     assert await finish_run(cluster) >= 3
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="only the watermark and live clients remember positions beyond the disks",
-)
+@pytest.mark.parametrize("is_rollback", [False, True])
 @simulate
-async def test_rollback_of_all_disks_to_after_the_watermark_leaves_a_gap():
+async def test_rollback_of_all_disks_to_after_the_watermark_looks_like_a_crash(is_rollback):
+    """Only the watermark and live clients remember positions beyond the disks."""
     cluster = await start_cluster()
-    cluster.is_loss_expected = True
     snapshots, entries = [disk.take_snapshot() for disk in cluster.disks], cluster.metadata_entries
     watermarks = {key: entry for key, entry in entries.items() if key.endswith("watermark")}
-    await asyncio.sleep(0.4)
+    if is_rollback:
+        await asyncio.sleep(0.4)
     await cluster.stop_load()
+    if not is_rollback:
+        snapshots = [disk.take_snapshot() for disk in cluster.disks]
     for name in cluster.client_names:
         cluster._networks[name].process.is_alive = False
     for index, snapshot in enumerate(snapshots):
         restart_with_disk(cluster, index, snapshot)
     entries.update(watermarks)
     await asyncio.sleep(5)
-    assert await cluster.verify_logs() >= 3
+    confirmed_logs = cluster.checker.logs
+    cluster.checker = LogChecker(len(confirmed_logs))
+    assert await cluster.verify_logs() == 0
+    assert (cluster.checker.logs != confirmed_logs) == is_rollback
 
 
 @simulate

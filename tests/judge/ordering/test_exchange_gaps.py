@@ -5,7 +5,6 @@ import pytest
 from stamphunt.model.findings import FindingKind
 from stamphunt.model.records import RecordKind
 from tests.judge.ordering.test_ordered_judge import judge_log, list_violations
-from tests.judge.test_known_limits import mark_open_defect
 from tests.support.ordering_logs import ScriptedLog
 
 
@@ -29,7 +28,9 @@ async def test_stale_read_of_a_disconnected_host_is_reported(tmp_path, outage_se
     await check_stale_read(tmp_path, outage_seconds, drift_ppm)
 
 
-@mark_open_defect("exchanges over 120 s apart give only causal bounds")
+@pytest.mark.xfail(
+    raises=AssertionError, reason="exchanges over 120 s apart give only causal bounds"
+)
 async def test_stale_read_during_a_long_disconnection_is_reported(tmp_path):
     await check_stale_read(tmp_path, 121.0)
 
