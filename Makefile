@@ -6,8 +6,11 @@ TEST_WORKERS ?= $(shell nproc)
 SLOW_TEST_WORKERS ?= $(shell echo $$(( $$(nproc) > 2 ? $$(nproc) - 2 : 1 )))
 # The command that starts a worker. .ci/run replaces it to isolate the workers.
 TEST_PYTHON ?= $(BIN)/python
+# Unlike PYTEST_ADDOPTS, these do not reach a pytest that a test starts.
+TEST_OPTIONS ?=
 # Each worker takes one test at a time, in the order of tests/durations.tsv.
-run_pytest = $(BIN)/pytest --tx '$(1)*popen//python=$(TEST_PYTHON)' --dist load --maxschedchunk 1
+run_pytest = $(BIN)/pytest --tx '$(1)*popen//python=$(TEST_PYTHON)' --dist load --maxschedchunk 1 \
+	$(TEST_OPTIONS)
 # Without cached bytecode, each worker compiles all tests.
 unexport PYTHONDONTWRITEBYTECODE
 

@@ -46,7 +46,27 @@ tests make CI faster. Each further 32 CPU-seconds cost one second.
 - **`OPENBLAS_NUM_THREADS=1`.** `import numpy` took 0.97 CPU-seconds on 32 cores, and takes 0.10.
   The command already set it, but workers and the nodes that tests start directly did not.
 - **Cached bytecode.** With `PYTHONDONTWRITEBYTECODE` set, a collection took 13 CPU-seconds per worker.
-- Packages, lint and the minimum-versions check run beside other steps. A lock keeps two runs apart.
+- Packages and lint run beside the installation, and the minimum-versions check beside the quick tests.
+  A lock keeps two runs apart.
+
+## The result
+
+One run of 2af11bb, with 3,805 tests, took **1,037 s**: 38 s to install, 45 s to compile, 69 s of quick
+tests and 885 s of slow ones. Other jobs took about half of the machine, and 186 threads were runnable
+on average. The tests used 15,449 CPU-seconds by `getrusage`, against 17,732 for 3,622 tests before.
+The changes were not timed one by one, and no run had an idle machine. `tests/durations.tsv` is from this run.
+On six workers of the loaded machine, `make test` took 175 s and 770 CPU-seconds.
+
+Three things failed:
+
+- The minimum-versions check ran beside the first, heaviest slow tests and on the shared disk. Its default
+  run was stalled for 33 of 60 s, which is `inconclusive`. The guess was the disk. With its own file system
+  it passed, but was still stalled for 24 of 63 s at a load average of 180, so the processor is the main
+  cause. It now ends before the slow tests start. The tests of the default run have the same limit.
+- `--basetemp` was passed in `PYTEST_ADDOPTS`, and so reached a pytest that a test starts.
+  It is now on the command line.
+- `test_action_covers_only_the_script_damage_of_the_last_audit[repair_and_return-table-fail]`, on virtual
+  time, showed a real bug: a repair that the last comparison saw did not end a waiver.
 
 ## What was rejected
 
