@@ -1,4 +1,4 @@
-"""Opens and closes the heal rule's period in every shard's log, and adds up its accounts.
+"""Opens and closes the heal rule's period in every shard's log, and collects its results.
 
 The accounts decide no verdict yet, so no wait here can end a run.
 """
@@ -9,12 +9,15 @@ from collections.abc import AsyncIterator, Callable
 from operator import attrgetter
 from typing import NoReturn
 
+import numpy as np
+
 from stamphunt.clock.client import ClockClient
 from stamphunt.clock.machine import NO_CLOCK
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge.client import HistoryClient
 from stamphunt.judge.heal.records import ObservationPeriod
 from stamphunt.judge.heal.reports import GET_HEAL_REPORT, HealReport, HealTotals
+from stamphunt.model.arrays import Int64Array
 from stamphunt.model.fault_log import Instant
 from stamphunt.model.messages import MessageType, encode_message
 from stamphunt.model.obligations import Obligations
@@ -22,7 +25,7 @@ from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.tasks import gather_results
 from stamphunt.transport.method import RpcError
 
-_POLL_SECONDS = 2.0
+_POLL_SECONDS = 1.0
 _SETTLE_POLL_SECONDS = 0.1
 _SETTLE_TIMEOUT_SECONDS = 4.0  # a deadline's reads, and the fault watermark after them
 _END_TIMEOUT_SECONDS = 15.0  # a silent client host holds the judges up for 10 s
@@ -38,6 +41,7 @@ class HealAccounts:
         self._clock = ClockClient(context, NO_CLOCK)
         self._shards = range(spec.layout.shard_count)
         self._totals = HealTotals(len(self._shards), spec.continuation_index)
+        self._held_blocks = [np.zeros(0, np.int64) for _ in self._shards]
         has_replicas = spec.contract.compare_replicas and bool(spec.server_names)
         self._is_enabled = has_replicas and not context.is_verify
 
@@ -50,12 +54,20 @@ class HealAccounts:
         if self._is_enabled:
             await self._append_period(is_open=True)
 
-    async def run(self) -> NoReturn:
-        while True:
-            await asyncio.sleep(_POLL_SECONDS)
-            if self._is_enabled:
+    def list_held_blocks(self) -> Int64Array:
+        """Return the blocks that writes must avoid, shard by shard."""
+        return np.concatenate(self._held_blocks)
+
+    async def run(self) -> None:
+        """No shard waits for another one."""
+
+        async def follow_shard(shard: int) -> NoReturn:
+            while True:
+                await asyncio.sleep(_POLL_SECONDS)
                 with contextlib.suppress(RpcError):
-                    await self._fetch_reports()
+                    await self._fetch_report(shard)
+
+        await gather_results(map(follow_shard, self._shards if self._is_enabled else ()))
 
     async def end_period(self) -> None:
         """Call it before the closing probes, whose records have no times."""
@@ -90,16 +102,16 @@ class HealAccounts:
         return now.time
 
     async def _fetch_reports(self, min_position: int = 0) -> None:
-        async def fetch_report(shard: int) -> None:
-            first_index = self._totals.next_indexes[shard]
-            report = await self._history.call(
-                shard, GET_HEAL_REPORT, (shard, min_position, first_index)
-            )
-            is_current = first_index == self._totals.next_indexes[shard]
-            if is_current and not self._totals.reports[shard].is_final:
-                self._totals.add_report(shard, report)
+        await gather_results(self._fetch_report(shard, min_position) for shard in self._shards)
 
-        await gather_results(map(fetch_report, self._shards))
+    async def _fetch_report(self, shard: int, min_position: int = 0) -> None:
+        totals, first_index = self._totals, self._totals.next_indexes[shard]
+        report = await self._history.call(
+            shard, GET_HEAL_REPORT, (shard, min_position, first_index)
+        )
+        if first_index == totals.next_indexes[shard] and not totals.reports[shard].is_final:
+            totals.add_report(shard, report)
+            self._held_blocks[shard] = np.array(totals.reports[shard].held_addresses, np.int64)
 
 
 @contextlib.asynccontextmanager

@@ -2,11 +2,13 @@
 
 import asyncio
 
+from stamphunt.audit.scope import merge_addresses
 from stamphunt.coordinator.components import Components
 from stamphunt.coordinator.early_stop import must_stop
 from stamphunt.coordinator.lost_hosts import abandon_hosts, select_lost_hosts
 from stamphunt.coordinator.own_pauses import record_own_pauses
 from stamphunt.coordinator.state import CoordinatorState
+from stamphunt.model.arrays import Int64Array
 from stamphunt.model.evidence import DrainEvidence
 from stamphunt.model.output_files import FINISH_REQUEST_FILE
 from stamphunt.model.placement import Placement
@@ -27,7 +29,7 @@ class LoadDriver:
             context,
             get_placement_cache(context),
             components.timeline,
-            components.auditor.list_held_blocks,
+            self._list_held_blocks,
         )
         self._controller.expired_calls.by_writer |= components.recorder.statistics.expired_calls
         components.injector.load_override_callbacks = [
@@ -36,6 +38,10 @@ class LoadDriver:
         ]
         self.undrained_hosts: dict[int, str] = {}  # with the cause
         self.is_waiting_for_store = False  # to complete overdue calls, which has its own deadline
+
+    def _list_held_blocks(self) -> Int64Array:
+        sources = self._components.auditor, self._components.heal_accounts
+        return merge_addresses([source.list_held_blocks() for source in sources])
 
     async def run(self) -> None:
         """Serve the relays until cancelled."""

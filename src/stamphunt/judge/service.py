@@ -20,6 +20,7 @@ from stamphunt.journal.client import JournalClient
 from stamphunt.judge import protocol
 from stamphunt.judge.events import count_page_events
 from stamphunt.judge.follower import RecordObserver, ShardFollower
+from stamphunt.judge.heal.holds import compute_hold_limit
 from stamphunt.judge.heal.reports import GET_HEAL_REPORT, HealReport, build_report
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.memory import release_unused_memory
@@ -175,7 +176,7 @@ class JudgeService:
 
     async def _get_heal_report(self, shard: int, min_position: int, first_index: int) -> HealReport:
         state = await self._get_follower(shard).get_state(min_position)
-        return build_report(state.heal.checker, first_index)
+        return build_report(state.heal.checker, first_index, compute_hold_limit(self._context.spec))
 
     async def _get_block_states(
         self, shard: int, min_position: int, addresses: Int64Array

@@ -3,14 +3,15 @@
 import pytest
 
 from stamphunt.judge.heal.obligation import HealResult
-from stamphunt.judge.heal.reports import HealReport, HealTotals
+from stamphunt.judge.heal.records import BlockObservation
+from stamphunt.judge.heal.reports import HealReport, HealTotals, build_report
 from stamphunt.model.obligations import (
     AccountName,
     ObligationAccount,
     ObligationResult,
     UnobservedReason,
 )
-from tests.support.heal_logs import NEW, OLD, HealLog
+from tests.support.heal_logs import ADDRESS, LOCATION, NEW, OLD, HealLog
 
 RIGHT, STALE = (NEW, NEW, NEW), (NEW, NEW, OLD)
 
@@ -127,3 +128,17 @@ def test_shard_without_a_final_report_is_unobserved():
     accounts = totals.compute_accounts(is_final=True)
     expected = ObligationAccount(unobserved={UnobservedReason.CHECKER_ERROR: 1})
     assert accounts["heals"] == accounts["sampled_writes"] == expected
+
+
+@pytest.mark.parametrize(
+    ("healed_count", "limit", "expected"), [(0, 9, []), (1, 9, [ADDRESS]), (1, 0, [])]
+)
+def test_wrong_block_is_held_once_its_server_has_half_of_what_it_missed(
+    healed_count, limit, expected
+):
+    log = create_log_with_a_missed_write()
+    log.write(4, address=100)
+    log.set_state(2, [NEW])
+    log.observe(6, [BlockObservation(100, LOCATION, RIGHT if healed_count else (NEW, NEW, 0))])
+    log.read(7, STALE)
+    assert build_report(log.checker, hold_limit=limit).held_addresses == expected

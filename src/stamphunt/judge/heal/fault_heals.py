@@ -34,6 +34,7 @@ class FaultHeal(Struct, array_like=True):
 
     fault: FaultInterval
     worst: HealResult | None = None  # of its blocks so far
+    healed_count: int = 0  # blocks that were right after its end
     sampled_at: int | None = None  # the end of the first read of its sample
     has_data: bool = False  # a block of that sample matched
 
@@ -77,6 +78,7 @@ class FaultHeal(Struct, array_like=True):
             result == ObligationResult.MET and not self.has_ended_by(of.time)
         ):
             return
+        self.healed_count += result == ObligationResult.MET
         if end is None:
             self.record_result(result, of.reason)
             return

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from stamphunt.judge.heal.checker import HealChecker
 from stamphunt.judge.heal.fault_heals import select_worse
+from stamphunt.judge.heal.holds import list_held_blocks
 from stamphunt.judge.heal.obligation import HealResult
 from stamphunt.model.obligations import (
     AccountName,
@@ -27,6 +28,7 @@ class HealReport(Struct, frozen=True):
     heal_results: list[tuple[str, HealResult | None]] = []  # from the requested index on
     open_fault_ids: list[str] = []
     open_block_count: int = 0
+    held_addresses: list[int] = []
     is_settled: bool = True  # no result is expected from a further read or fault update
 
 
@@ -36,7 +38,7 @@ GET_HEAL_REPORT: Method[tuple[int, int, int], HealReport] = Method(
 )
 
 
-def build_report(checker: HealChecker, first_index: int = 0) -> HealReport:
+def build_report(checker: HealChecker, first_index: int = 0, hold_limit: int = 0) -> HealReport:
     state = checker.state
     if state.period is None:
         return HealReport()
@@ -55,6 +57,7 @@ def build_report(checker: HealChecker, first_index: int = 0) -> HealReport:
         state.heal_results[first_index:],
         list(state.fault_heals),
         count + len(state.open_blocks),
+        [] if has_failed else list_held_blocks(state, hold_limit),
         is_settled or has_failed,
     )
 
