@@ -13,6 +13,7 @@ from stamphunt.judge.heal.records import NEVER, NO_SERVER, BlockObservation
 from stamphunt.model.content import UNREADABLE
 
 _MAX_BLOCKS_PER_PASS = 2048
+_FULL_SAMPLE_WATCHES = 8192
 _READS_PER_WINDOW = 4  # at least
 
 
@@ -44,6 +45,10 @@ class ReadSchedule:
         watch.start, watch.stamp, watch.recorded_at = start, stamp, NEVER
         watch.due_at, watch.is_matched = 0, False
         return watch
+
+    def compute_missed_fraction(self) -> float:
+        """Return the share of the further writes with an unread copy that the sample takes."""
+        return _FULL_SAMPLE_WATCHES / max(len(self.watches), _FULL_SAMPLE_WATCHES)
 
     def update_faults(self) -> set[int]:
         """Make the blocks of the servers that are back due, and return those that are not."""

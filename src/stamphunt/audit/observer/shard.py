@@ -45,7 +45,6 @@ _QUERY_INTERVAL_SECONDS = 1.0  # between fresh queries that no deadline needs
 _MIN_QUERY_TIMEOUT_SECONDS = 2.0
 _MAX_WATERMARK_AGE_SECONDS = 1.0  # then a client host is silent
 _MAX_UNREPORTED_WRITES = 4096
-_FULL_SAMPLE_WATCHES = 8192  # beyond this many, a sample of the missed writes is followed
 _INITIAL_BLOCKS = 2048
 _SWEPT_BLOCKS = 512
 
@@ -252,9 +251,8 @@ class ShardObserver:
         # The rule needs the servers of a late block, because their faults may extend its deadline.
         is_listed = is_watched | ~is_match | (batch.write_times < end.time - self._checker.window)
         is_missed = (reads.contents == UNREADABLE).any(axis=1) & (batch.write_times != NEVER)
-        fraction = _FULL_SAMPLE_WATCHES / max(len(schedule.watches), 1)
         is_unsampled = is_missed & ~is_watched & ~is_match & is_selected
-        is_unsampled &= self._random.random(len(addresses)) >= fraction
+        is_unsampled &= self._random.random(len(addresses)) >= schedule.compute_missed_fraction()
         indexes = np.flatnonzero(is_listed & is_selected & ~is_unsampled)
         after = await self._locate_again(batch, indexes[~is_match[indexes]], read_end)
         former_servers = {
