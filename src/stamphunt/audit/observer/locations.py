@@ -69,6 +69,8 @@ class LocationTable:
         return Locations([self._known.get(item, _UNKNOWN) for item in extents.tolist()], indexes)
 
     async def _run_query(self, is_fresh: bool) -> None:
+        if not self._requested[is_fresh]:  # the previous query has taken this request too
+            return
         addresses, self._requested[is_fresh] = np.concatenate(self._requested[is_fresh]), []
         begin, cache = self._clock.read_local_time(), self._cache
         with contextlib.suppress(PlacementUnavailableError):

@@ -76,6 +76,8 @@ class ReadSchedule:
             elif watch.is_matched and not is_judged:
                 watch.due_at = now + self._interval
             elif self.schedule_read(watch, now):
+                if watch.is_matched:  # the rule disagrees, as for a write that was refused
+                    watch.stamp, watch.is_matched = None, False
                 selected.append(watch)
         return selected
 

@@ -1,0 +1,59 @@
+"""When the observer reads a block that the rule has open. It is written at 1 s, and due at 11 s."""
+
+from stamphunt.audit.observer.schedule import ReadSchedule
+from stamphunt.judge.heal.records import BlockObservation
+from tests.support.heal_logs import ADDRESS, LOCATION, NEW, OLD, HealLog, convert_time
+
+STEP_SECONDS = 0.2
+STALE = NEW, NEW, OLD
+
+
+def create_schedule():
+    log = HealLog()
+    log.write(1)
+    log.read(1.2, STALE)
+    return log, ReadSchedule(log.checker, round(STEP_SECONDS * 1e9))
+
+
+def list_read_times(schedule, start, end):
+    times = []
+    for step in range(round(start / STEP_SECONDS), round(end / STEP_SECONDS)):
+        now = convert_time(step * STEP_SECONDS)
+        schedule.update_faults()
+        for watch in schedule.take_due_watches(now, now):
+            schedule.record_read(watch, BlockObservation(ADDRESS, LOCATION, STALE), now, False)
+            times.append(round(step * STEP_SECONDS, 1))
+    return times
+
+
+def test_new_observer_reads_an_open_obligation_with_a_backoff_and_at_its_deadline():
+    _, schedule = create_schedule()
+    times = list_read_times(schedule, 3, 11.2)
+    assert (times[0], times[-1]) == (3, 11) and len(times) < 8
+
+
+def test_block_is_not_read_during_a_fault_but_at_its_end_and_at_the_new_deadline():
+    log, schedule = create_schedule()
+    list_read_times(schedule, 1.4, 2)
+    log.fault(2, None)
+    assert list_read_times(schedule, 2, 9) == []
+    log.fault(2, 9)
+    times = list_read_times(schedule, 9, 19.2)
+    assert (times[0], times[-1]) == (9, 19)
+
+
+def test_block_is_read_at_its_earliest_deadline_while_the_end_of_a_fault_may_be_unknown():
+    log, schedule = create_schedule()
+    list_read_times(schedule, 1.4, 2)
+    log.fault(2, None)
+    assert list_read_times(schedule, 2, 12.6) == [12, 12.2, 12.4]
+
+
+def test_stamp_of_an_intent_is_no_match_once_the_rule_has_rejected_it():
+    _, schedule = create_schedule()
+    watch = schedule.add_write(ADDRESS, convert_time(1), OLD)
+    found = BlockObservation(ADDRESS, LOCATION, (OLD,) * 3)
+    schedule.record_read(watch, found, convert_time(2), True)
+    assert schedule.take_due_watches(convert_time(3), convert_time(1)) == []
+    assert schedule.take_due_watches(convert_time(4), convert_time(3)) == [watch]
+    assert watch.stamp is None
