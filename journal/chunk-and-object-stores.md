@@ -13,8 +13,8 @@ locate each extent on a client host, and send the server a key.
 | Ceph | `ceph osd map` for each object | Rejected: 0.44 s per call |
 | Ceph | `ceph pg dump` | Rejected: it comes from the manager, and lags behind the map |
 | Ceph | The OSD map and `osdmaptool`, with the name's hash computed here | Chosen: one call of `ceph` per query, shared by concurrent queries. A test compares the result with `ceph osd map` |
-| MooseFS | The master's wire protocol | Not built: it would tie the adapter to one version |
-| MooseFS | `mfsfileinfo` for 128 files at a time | Chosen. It omits holes at the end of a file, so an error after some chunks must not be read as holes |
+| MooseFS | The master's wire protocol | Not built at first: it would tie the adapter to one version. Now used, see `placement-of-holes.md` |
+| MooseFS | `mfsfileinfo` for 128 files at a time | Chosen at first. It omits holes at the end of a file, so an error after some chunks must not be read as holes |
 | GlusterFS | The pathinfo of a shard through a client's mount | Fails with EPERM |
 | GlusterFS | The same through a mount with `--client-pid=-1` | Chosen. That mount answers ENOENT while a replica set is down, so a shard is a hole only if all sets were up before and after the query |
 

@@ -1,35 +1,14 @@
-"""Parsing of `mfsfileinfo`, and reading of chunk files."""
+"""Parsing of storage classes, and reading of chunk files."""
 
 import contextlib
 import os
 import time
-from pathlib import Path
 
 import pytest
 
-from stamphunt.model.placement import ExtentLocation, ExtentState
 from stamphunt.targets.moosefs.chunks import MooseChunkReader
-from stamphunt.targets.moosefs.master import parse_file_info, parse_goal
+from stamphunt.targets.moosefs.master import parse_goal
 from stamphunt.targets.protocol import ReplicaUnavailableError, allocate_buffer
-
-FILE_INFO = """\
-/m (1)/f1:
-\tchunk 0: empty
-\tchunk 1: 000000000000001A_0000000B / (id:26 ver:11)
-\t\tcopy 1: 10.0.0.1:9422 (status:VALID)
-\t\tcopy 2: 10.0.0.2:9422 (status:MARKED FOR REMOVAL)
-\t\tcopy 3: 10.0.0.3:9422 (status:WRONG VERSION , MARKED FOR REMOVAL)
-\t\tcopy 4: 10.0.0.4:9422 (status:INVALID)
-\tchunk 2: 000000000000001B_00000001 / (id:27 ver:1)
-\t\tno valid copies !!!
-/m (1)/f10:
-\tchunk 0: empty
-/m (1)/f10 [1]: master query: receive error
-/m (1)/f11: realpath error on (/m (1)/f11): ENOENT (No such file or directory)
-/m (1)/f12:
-\tno chunks - empty file
-"""
-
 
 CLASSES_3 = """\
 3 : 3 ; admin_only: NO ; mode: STD ; create_labels: [*] , [*] , [*] ; keep_labels: [*] , [*] , [*]
@@ -53,41 +32,6 @@ name: 5
 def test_goal_is_known_only_for_a_class_with_one_number_of_copies():
     assert [parse_goal(CLASSES_3, name) for name in ("3", "late")] == [3, None]
     assert [parse_goal(CLASSES_4, name) for name in ("5", "EC4+1")] == [3, None]
-
-
-def test_failed_query_is_not_taken_for_a_hole():
-    paths = [Path(f"/m (1)/f{index}") for index in (1, 10, 11, 12, 13)]
-    servers = "10.0.0.1:9422", "10.0.0.2:9422"
-    assert parse_file_info(FILE_INFO, paths) == {
-        paths[0]: {
-            1: ExtentLocation(servers, ExtentState.PLACED, "000000000000001A_0000000B", 11),
-            2: ExtentLocation((), ExtentState.LOST, "000000000000001B_00000001", 1),
-        },
-        paths[3]: {},
-    }
-
-
-@pytest.mark.parametrize(
-    ("lines", "expected"),
-    [
-        (["copy 1: 10.0.0.1:9422 ; status:VALID"], ExtentState.PLACED),
-        (["copy 1: 10.0.0.1:9422 ; status:INVALID"], ExtentState.LOST),
-        (["missing data copies / data parts - unrecoverable"], ExtentState.LOST),
-        (["EC part DE0: 10.0.0.1:9422 ; status:VALID"], ExtentState.UNKNOWN),
-        (["copy 1: 10.0.0.1:9422 ; status:VALID", "EC part DE0: x"], ExtentState.UNKNOWN),
-        (["copy 1: 10.0.0.1:9422 ; status:???"], ExtentState.UNKNOWN),
-        (["copy 1: 10.0.0.1:9422 (status:VALIDATING)"], ExtentState.UNKNOWN),
-        ([], ExtentState.UNKNOWN),
-    ],
-)
-def test_chunk_is_lost_only_if_every_line_is_recognized(lines, expected):
-    header = "/f:\n\tchunk 0: 000000000000001A_0000000B / (id:26 ver:11) ; mtime:1 (1970)\n"
-    output = header + "".join(f"\t\t{line}\n" for line in lines)
-    assert parse_file_info(output, [Path("/f")])[Path("/f")][0].state == expected
-
-
-def test_unrecognized_chunk_line_is_not_taken_for_a_hole():
-    assert parse_file_info("/f:\n\tchunk 0: id=26 version=11\n", [Path("/f")]) == {}
 
 
 def test_absent_or_renamed_chunk_lists_only_changed_directories(tmp_path, monkeypatch):

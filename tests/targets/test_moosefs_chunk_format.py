@@ -13,9 +13,9 @@ from benchmarks.support.scenarios import read_json_lines
 from stamphunt.targets.directory import DirectoryReplicaFile
 from stamphunt.targets.extents import read_stored_attributes
 from stamphunt.targets.moosefs.chunks import MooseChunkReader
-from stamphunt.targets.moosefs.master import query_chunks
 from stamphunt.targets.protocol import allocate_buffer
 from tests.independent.real_stores.test_gluster_absent_files import run_scenario
+from tests.support.moosefs_chunks import query_chunks
 from tests.support.real_stores import STORE_DIRECTORY, call_store, confirm_command, enter_store
 from tests.support.runs import run_command, wait_until
 

@@ -4,8 +4,8 @@ import pytest
 
 from benchmarks.support.scenarios import read_json_lines
 from stamphunt.targets.moosefs.chunks import MooseChunkReader
-from stamphunt.targets.moosefs.master import query_chunks
 from tests.independent.real_stores.test_gluster_absent_files import run_scenario
+from tests.support.moosefs_chunks import query_chunks
 from tests.support.real_stores import STORE_DIRECTORY, confirm_command, enter_store
 from tests.support.runs import run_command
 

@@ -2,7 +2,9 @@
 
 import os
 import re
+from collections import defaultdict
 from collections.abc import Sequence
+from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -10,7 +12,6 @@ from msgspec import Meta, structs
 
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.placement import (
-    HOLE_EXTENT,
     LOST_EXTENT,
     UNKNOWN_EXTENT,
     ExtentId,
@@ -23,17 +24,17 @@ from stamphunt.targets.directory import require_own_directories
 from stamphunt.targets.extents import ExtentTarget
 from stamphunt.targets.moosefs.chunk_format import CHUNK_SIZE
 from stamphunt.targets.moosefs.chunks import MooseChunkReader, list_locked_directories
-from stamphunt.targets.moosefs.master import FileChunks, query_chunks, query_goal
+from stamphunt.targets.moosefs.locator import ChunkLocator
+from stamphunt.targets.moosefs.master import query_goal
 from stamphunt.targets.mount_table import MountCaches
 from stamphunt.targets.mounted import AbsolutePath, MountClientTarget, MountOptions
 from stamphunt.targets.registry import get_options
-from stamphunt.targets.store_queries import query_in_threads, select_deleted
+from stamphunt.targets.store_queries import select_deleted
 from stamphunt.targets.threaded import run_in_thread
 
 # The master visits each chunk once per CHUNKS_LOOP_MIN_TIME, 300 s by default. It may delete an
 # outdated copy on one visit, and replace it on the next.
 _HEAL_WINDOW_SECONDS = 660.0
-_FILES_PER_QUERY = 128
 _DEFAULT_CACHE_SECONDS = 1.0
 _FALLOCATE_OPERATIONS = ("punch_hole", "allocate", "allocate_keep_size")
 
@@ -98,19 +99,17 @@ class MooseFsTarget(ExtentTarget, MountClientTarget):
 
     async def locate_extents(self, extents: Sequence[ExtentId]) -> list[ExtentLocation]:
         layout, mount = self.context.spec.layout, await self.select_query_mount()
-        extent_paths = [mount / layout.get_path(item.file_index) for item in extents]
-        paths = tuple(dict.fromkeys(extent_paths))
-        starts = range(0, len(paths), _FILES_PER_QUERY)
-        pages = await query_in_threads(
-            query_chunks, [paths[start : start + _FILES_PER_QUERY] for start in starts]
-        )
-        files = {path: chunks for page in pages.values() for path, chunks in page.items()}
-        lost = dict.fromkeys(await select_deleted(set(paths) - files.keys()), LOST_EXTENT)
+        indexes: dict[int, list[int]] = defaultdict(list)
+        for file_index, chunk_index in extents:
+            indexes[file_index].append(chunk_index)
+        paths = {file_index: mount / layout.get_path(file_index) for file_index in indexes}
+        files = await self._locator.locate_chunks(mount, {paths[i]: indexes[i] for i in paths})
+        lost = dict.fromkeys(await select_deleted({*paths.values()} - files.keys()), LOST_EXTENT)
         return [
-            self._get_location(files[path], item.extent_index)
-            if path in files
+            self._apply_placement(files[path][chunk_index])
+            if (path := paths[file_index]) in files
             else lost.get(path, UNKNOWN_EXTENT)
-            for path, item in zip(extent_paths, extents, strict=True)
+            for file_index, chunk_index in extents
         ]
 
     @classmethod
@@ -119,10 +118,11 @@ class MooseFsTarget(ExtentTarget, MountClientTarget):
         return [name for name in operations if name not in _FALLOCATE_OPERATIONS]
 
     async def locate_file_extents(self, path: str, indexes: Sequence[int]) -> list[ExtentLocation]:
-        file = await self.select_query_mount() / path
-        await run_in_thread(file.stat)  # mfsfileinfo has no exit code for an absent file
-        chunks = (await run_in_thread(lambda: query_chunks([file])))[file]
-        return [self._get_location(chunks, index) for index in indexes]
+        mount = await self.select_query_mount()
+        await run_in_thread((file := mount / path).stat)  # raises FileNotFoundError
+        if file not in (files := await self._locator.locate_chunks(mount, {file: indexes})):
+            raise OSError(f"the MooseFS master did not locate {file}")
+        return [self._apply_placement(files[file][index]) for index in indexes]
 
     def open_server(self, server_name: str) -> MooseChunkReader:
         directories = require_own_directories(self.context.spec, server_name, self._get_directories)
@@ -142,8 +142,11 @@ class MooseFsTarget(ExtentTarget, MountClientTarget):
         ]
         return [Path(name) for name in ([names] if isinstance(names, str) else names)]
 
-    def _get_location(self, chunks: FileChunks, chunk_index: int) -> ExtentLocation:
-        location = chunks.get(chunk_index, HOLE_EXTENT)
+    @cached_property
+    def _locator(self) -> ChunkLocator:
+        return ChunkLocator()
+
+    def _apply_placement(self, location: ExtentLocation) -> ExtentLocation:
         if self.options.placement == "all" and location.state == ExtentState.PLACED:
             return structs.replace(location, servers=tuple(self.options.chunkservers))
         return location

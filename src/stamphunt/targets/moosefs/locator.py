@@ -1,0 +1,104 @@
+"""Locates chunks. The master cannot list those of a file, but it counts them."""
+
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+from stamphunt.model.placement import HOLE_EXTENT, UNKNOWN_EXTENT, ExtentLocation
+from stamphunt.targets.extents import EXTENTS_PER_QUERY
+from stamphunt.targets.moosefs.connection import (
+    MAX_REQUEST_COUNT,
+    MasterConnection,
+    connect_to_master,
+)
+from stamphunt.targets.store_queries import query_in_threads
+
+Request = TypeVar("Request")
+Result = TypeVar("Result")
+
+FileChunks = dict[int, ExtentLocation]  # by chunk index
+
+_MIN_SPARSE_HOLE_COUNT = 64  # the chunks of a file with fewer holes are not remembered
+
+
+class ChunkLocator:
+    """Remembers which chunks a sparse file had, and asks the master about them in every query.
+
+    Chunk IDs are never reused. So if the master's count equals the number of remembered chunks, and
+    all of them still have their IDs afterwards, every other index was a hole when it counted.
+    """
+
+    def __init__(self) -> None:
+        self._chunk_ids: dict[int, dict[int, str]] = {}  # by inode and chunk index
+
+    async def locate_chunks(
+        self, mount: Path, indexes: Mapping[Path, Sequence[int]]
+    ) -> dict[Path, FileChunks]:
+        """Return a location for each of `indexes`. A file whose query failed has no entry."""
+        inodes = await query_in_threads(lambda path: path.stat().st_ino, indexes)
+        remembered = {inode: dict(self._chunk_ids.get(inode, {})) for inode in inodes.values()}
+        counts = await _query_master(mount, MasterConnection.count_chunks, list(remembered))
+        files = {path: (inode, c) for path, inode in inodes.items() if (c := counts.get(inode))}
+        unproven = {
+            path: [(inode, index) for index in indexes[path] if index < file_counts.end_index]
+            for path, (inode, file_counts) in files.items()
+        }
+        complete = {
+            path: [(inode, index) for index in remembered[inode] if index < file_counts.end_index]
+            for path, (inode, file_counts) in files.items()
+            if len(remembered[inode]) == file_counts.allocated_count < len(unproven[path])
+        }
+        found = await self._query_chunks(mount, complete)
+        for path, chunks in complete.items():
+            chunk_ids = {chunk[1]: _get_chunk_id(found[chunk]) for chunk in chunks}
+            if chunk_ids == remembered[inodes[path]]:
+                del unproven[path]
+        found |= await self._query_chunks(mount, unproven)
+        for inode, (allocated_count, end_index) in files.values():
+            is_sparse = end_index - allocated_count >= _MIN_SPARSE_HOLE_COUNT
+            if is_sparse and allocated_count < EXTENTS_PER_QUERY:
+                chunk_ids = self._chunk_ids.get(inode, {})
+                self._chunk_ids[inode] = {i: chunk_ids[i] for i in chunk_ids if i < end_index}
+            else:
+                self._chunk_ids.pop(inode, None)
+        self._remember_chunks(found)
+        return {
+            path: {index: found.get((inode, index), HOLE_EXTENT) for index in indexes[path]}
+            for path, (inode, _) in files.items()
+        }
+
+    async def _query_chunks(
+        self, mount: Path, files: Mapping[Path, Sequence[tuple[int, int]]]
+    ) -> dict[tuple[int, int], ExtentLocation]:
+        chunks = [chunk for file_chunks in files.values() for chunk in file_chunks]
+        found = await _query_master(mount, MasterConnection.locate_chunks, chunks)
+        return dict.fromkeys(chunks, UNKNOWN_EXTENT) | found
+
+    def _remember_chunks(self, found: Mapping[tuple[int, int], ExtentLocation]) -> None:
+        for (inode, index), location in found.items():
+            if (chunk_ids := self._chunk_ids.get(inode)) is None:
+                continue
+            if location.key:
+                chunk_ids[index] = _get_chunk_id(location)
+            else:
+                chunk_ids.pop(index, None)
+
+
+def _get_chunk_id(location: ExtentLocation) -> str:
+    return location.key.partition("_")[0]
+
+
+async def _query_master(
+    mount: Path,
+    query: Callable[[MasterConnection, Sequence[Request]], list[Result]],
+    requests: Sequence[Request],
+) -> dict[Request, Result]:
+    """Leave out the requests of a connection that failed."""
+
+    def query_batch(start: int) -> dict[Request, Result]:
+        batch = requests[start : start + MAX_REQUEST_COUNT]
+        with connect_to_master(mount) as connection:
+            return dict(zip(batch, query(connection, batch), strict=True))
+
+    batches = await query_in_threads(query_batch, range(0, len(requests), MAX_REQUEST_COUNT))
+    return {request: result for batch in batches.values() for request, result in batch.items()}
