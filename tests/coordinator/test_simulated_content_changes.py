@@ -41,7 +41,8 @@ def revert_observed_failed_writes_after_the_load(is_reverted=True):
         page = old_content.read_bytes(offset, PAGE_SIZE)
         tree = group.expected.change_file(path, lambda content: content.write_bytes(offset, page))
         if is_reverted:
-            group.copies = dict.fromkeys(group.copies, tree)
+            for server in list(group.copies):
+                group.copies[server] = tree
         store.defect.damage_count += 1
 
     def revert_and_begin_audit(truth, groups):

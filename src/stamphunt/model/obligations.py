@@ -24,6 +24,7 @@ class UnobservedReason(StrEnum):
     UNKNOWN_LOCATION = "unknown_location"  # the placement query failed
     STALLED = "stalled"  # stalls more than doubled the deadline
     FAULT_ON_OTHER_SERVER = "fault_on_other_server"  # a missing copy may have been waiting for it
+    UNFENCED_WRITE = "unfenced_write"  # the copies differed, and a write could still land
     LIMIT = "limit"  # too many obligations were open
     HISTORY_LOST = "history_lost"  # the journal has lost records that the check needs
     CHECKER_ERROR = "checker_error"  # the check itself failed

@@ -57,3 +57,12 @@ def test_stamp_of_an_intent_is_no_match_once_the_rule_has_rejected_it():
     assert schedule.take_due_watches(convert_time(3), convert_time(1)) == []
     assert schedule.take_due_watches(convert_time(4), convert_time(3)) == [watch]
     assert watch.stamp is None
+
+
+def test_flood_of_wrong_blocks_is_read_at_a_bounded_rate_and_sampled():
+    _, schedule = create_schedule()
+    for address in range(100, 20_000):
+        schedule.add_write(address, convert_time(1), NEW)
+    times = (convert_time(20 + step / 100) for step in range(100))
+    assert 1500 < sum(len(schedule.take_due_watches(now, 0)) for now in times) < 2600
+    assert schedule.compute_missed_fraction() < 0.1

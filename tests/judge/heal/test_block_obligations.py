@@ -104,6 +104,10 @@ CASES = {
         ["superseded", "met"],
     ),
     "zeros_on_a_quiescent_block": ([read(2, ZEROED), read(11.1, ZEROED)], ["violated"]),
+    "refused_write_supersedes_nothing": (
+        [read(2, STALE), lambda log: log.write(8, is_acknowledged=False), read(17, RIGHT)],
+        ["not_read"],
+    ),
     # Writes that can still land.
     "disagreement_of_legal_contents": (
         [set_state(1, [NEW, NEWER]), *read_twice(11.1, (NEW, NEW, NEWER))],
@@ -111,7 +115,7 @@ CASES = {
     ),
     "disagreement_before_the_fence": (
         [set_state(1, [NEW, NEWER], UNFENCED_UNKNOWN), *read_twice(30, (NEW, NEW, NEWER))],
-        [],
+        ["unfenced_write"],
     ),
     "window_begins_at_the_fence": (
         [
@@ -126,7 +130,7 @@ CASES = {
     **{
         f"{name}_{flag_name}": (
             [set_state(1, [NEW, NEWER], flag), *read_twice(12, contents)],
-            ["violated"] * is_wrong,
+            ["violated" if is_wrong else "unfenced_write"],
         )
         for flag_name, flag in (("unfenced", UNFENCED_UNKNOWN), ("open", WRITE_OPEN))
         for name, contents, is_wrong in (
@@ -350,7 +354,7 @@ def test_summary_meets_neither_a_listed_block_nor_an_unknown_write():
     log.write(1)
     log.observe(2, [BlockObservation(ADDRESS, LOCATION, STALE)], summary=MatchSummary(0, 1, 1.0))
     assert list(log.checker.state.open_blocks) == [100, ADDRESS]
-    assert log.finish() == {"sampled_writes": {"not_read": 1}}
+    assert log.finish() == {"sampled_writes": {"not_read": 2}}
 
 
 def test_obligation_beyond_the_limit_is_unobserved(monkeypatch):
@@ -369,3 +373,20 @@ def test_lost_history_gives_neither_a_violation_nor_a_met_obligation():
     log.observe(2, [BlockObservation(ADDRESS, LOCATION, STALE)], summary=MatchSummary(0, 1, 1.0))
     log.read(12, STALE)
     assert log.finish() == {"sampled_writes": {"history_lost": 2}}
+
+
+def test_unread_copy_reopens_no_block_that_has_matched():
+    log = HealLog()
+    log.write(1)
+    for seconds, contents in (2, RIGHT), (12, (UNREADABLE,) * 3), (13, RIGHT):
+        log.read(seconds, contents)
+    assert log.finish() == {"sampled_writes": {"met": 1}}
+
+
+def test_reads_that_known_faults_excuse_do_not_wait_for_the_watermark():
+    log = HealLog()
+    log.write(1)
+    log.fault(0.5, 20)
+    for seconds in range(21, 29):
+        log.read(seconds, STALE)
+    assert log.checker.state.open_blocks[ADDRESS].wrong_reads == []

@@ -142,3 +142,33 @@ def test_wrong_block_is_held_once_its_server_has_half_of_what_it_missed(
     log.observe(6, [BlockObservation(100, LOCATION, RIGHT if healed_count else (NEW, NEW, 0))])
     log.read(7, STALE)
     assert build_report(log.checker, hold_limit=limit).held_addresses == expected
+
+
+def test_fault_is_kept_while_a_read_waits_for_a_silent_machine():
+    log = HealLog()
+    log.write(2)
+    log.update(12, server_seconds={0: 11.5})
+    for seconds, contents in (12.1, STALE), (12.2, STALE), (14, RIGHT):
+        log.read(seconds, contents)
+    log.fault(1, 5)
+    log.update(120, server_seconds={0: 11.5})
+    assert log.finish()["sampled_writes"] == {"met": 1}
+
+
+def test_block_that_two_wipes_lose_violates_both_heals():
+    log = HealLog()
+    log.set_state(0, [NEW])
+    for end in 5, 65:
+        log.fault(end - 4, end, action="wipe_disk")
+        log.observe(end + 0.5, server_samples={2: 1})
+        for delay in 1, 10.1:
+            log.read(end + delay, (NEW, NEW, 0))
+        log.update(end + 25)
+    assert log.finish()["heals"] == {"violated": 2}
+
+
+def test_fault_after_an_unread_deadline_supersedes_nothing():
+    log = create_log_with_a_missed_write()
+    log.fault(16, 17, server=1)
+    log.read(18, RIGHT)
+    assert list(log.finish()["heals"]) == ["not_read"]

@@ -23,7 +23,7 @@ logger = logging.getLogger(__name__)
 
 _CALL_TIMEOUT_SECONDS = 3.0
 _MAX_READ_SECONDS = 0.5  # of one call's thread in the scanner
-_MAX_CALLS_PER_SERVER = 4  # of this process, so that a hung disk takes few of those threads
+_MAX_CALLS_PER_SERVER = 8  # of this process, so that a hung disk takes few of those threads
 _MAX_RANGE_BYTES = 1 << 20
 
 

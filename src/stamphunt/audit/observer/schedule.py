@@ -3,16 +3,18 @@
 The rule's open obligations rebuild it. It only adds the blocks that the rule has not reached.
 """
 
-import heapq
 from dataclasses import dataclass
 from operator import attrgetter
 
+from stamphunt.clock.machine import NANOSECONDS_PER_SECOND
 from stamphunt.judge.heal.checker import HealChecker
 from stamphunt.judge.heal.deadlines import Bound, compute_resolution
 from stamphunt.judge.heal.records import NEVER, NO_SERVER, BlockObservation
 from stamphunt.model.content import UNREADABLE
 
-_MAX_BLOCKS_PER_PASS = 2048
+# Each read costs the judge's event loop about 0.1 ms, which a flood of wrong copies must not fill.
+_BLOCK_INTERVAL = NANOSECONDS_PER_SECOND // 1500
+_MAX_BLOCKS_PER_PASS = 1024
 _FULL_SAMPLE_WATCHES = 8192
 _READS_PER_WINDOW = 4  # at least
 
@@ -38,6 +40,7 @@ class ReadSchedule:
         self._checker = checker
         self._interval = interval
         self._faulty_servers: set[int] = set()
+        self._budget_time = 0  # until which the reads so far have used up the rate
         self.watches: dict[int, Watch] = {}
 
     def add_write(self, address: int, start: int, stamp: int | None) -> Watch:
@@ -47,8 +50,10 @@ class ReadSchedule:
         return watch
 
     def compute_missed_fraction(self) -> float:
-        """Return the share of the further writes with an unread copy that the sample takes."""
-        return _FULL_SAMPLE_WATCHES / max(len(self.watches), _FULL_SAMPLE_WATCHES)
+        """Return the share of the further unmatched writes that the sample takes."""
+        count = self._checker.window // _BLOCK_INTERVAL // _READS_PER_WINDOW
+        count = min(max(count, _MAX_BLOCKS_PER_PASS), _FULL_SAMPLE_WATCHES)
+        return (count / max(len(self.watches), count)) ** 2
 
     def update_faults(self) -> set[int]:
         """Make the blocks of the servers that are back due, and return those that are not."""
@@ -69,7 +74,10 @@ class ReadSchedule:
         for address in sorted(blocks.keys() - watches.keys()):
             watches[address] = Watch(address, blocks[address].start, recorded_at=0)
         due = [watch for watch in watches.values() if watch.due_at <= now]
-        for watch in heapq.nsmallest(_MAX_BLOCKS_PER_PASS, due, attrgetter("due_at")):
+        self._budget_time = max(self._budget_time, now - _MAX_BLOCKS_PER_PASS * _BLOCK_INTERVAL)
+        for watch in sorted(due, key=attrgetter("due_at")):
+            if self._budget_time >= now:
+                break
             is_judged = watch.recorded_at < judged_position
             if is_judged and watch.address not in blocks:
                 del watches[watch.address]
@@ -79,6 +87,7 @@ class ReadSchedule:
                 if watch.is_matched:  # the rule disagrees, as for a write that was refused
                     watch.stamp, watch.is_matched = None, False
                 selected.append(watch)
+                self._budget_time += _BLOCK_INTERVAL
         return selected
 
     def schedule_read(self, watch: Watch, now: int) -> bool:

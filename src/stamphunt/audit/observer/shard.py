@@ -29,7 +29,7 @@ from stamphunt.judge.ordering.stage_state import OperationState
 from stamphunt.judge.shard_state import ShardState
 from stamphunt.judge.sorted_runs import NO_KEY
 from stamphunt.model.arrays import BoolArray, Int64Array, expand_ranges
-from stamphunt.model.content import MISSING, UNREADABLE, ZEROS
+from stamphunt.model.content import MISSING, ZEROS
 from stamphunt.model.layout import FILE_SHIFT
 from stamphunt.model.messages import MessageType, encode_message
 from stamphunt.model.placement import LocatedExtent
@@ -250,8 +250,7 @@ class ShardObserver:
         self._stored.add_blocks(addresses[is_match], reads.servers[is_match])
         # The rule needs the servers of a late block, because their faults may extend its deadline.
         is_listed = is_watched | ~is_match | (batch.write_times < end.time - self._checker.window)
-        is_missed = (reads.contents == UNREADABLE).any(axis=1) & (batch.write_times != NEVER)
-        is_unsampled = is_missed & ~is_watched & ~is_match & is_selected
+        is_unsampled = ~is_stored & ~is_watched & ~is_match & is_selected
         is_unsampled &= self._random.random(len(addresses)) >= schedule.compute_missed_fraction()
         indexes = np.flatnonzero(is_listed & is_selected & ~is_unsampled)
         after = await self._locate_again(batch, indexes[~is_match[indexes]], read_end)

@@ -30,8 +30,9 @@ from stamphunt.judge.heal.records import (
     ObservationPeriod,
     ReplicaObservation,
 )
+from stamphunt.judge.results import UNFENCED_UNKNOWN
 from stamphunt.model.arrays import RecordArray
-from stamphunt.model.content import MISSING
+from stamphunt.model.content import ZEROS
 from stamphunt.model.fault_log import FaultInterval, FaultUpdate
 from stamphunt.model.obligations import (
     AccountName,
@@ -140,15 +141,13 @@ class HealChecker:
             self._count_unread_writes(writes[is_expired])
             state.unread_writes = bytearray(writes[~is_expired].tobytes())
             self._decide_heals(state.faults.table.watermark.time)
-            state.faults.remove_expired(state.faults.table.watermark.time, self.window)
+            state.faults.remove_expired(state.faults.get_watermark(None), self.window)
 
     def _apply_observation(
         self, read: ReplicaObservation, states: Sequence[BlockState], position: int
     ) -> None:
         state = self.state
-        state.faults.record_instant(read.end)
-        if change := read.epoch_change:
-            state.faults.epoch_changes.setdefault(change.epoch, change)
+        state.faults.record_instant(read.end, read.epoch_change)
         self._open_unacknowledged_writes()
         writes, blocks = self.get_unread_writes(), {item.address: item for item in read.blocks}
         is_listed = np.isin(writes["address"], np.fromiter(blocks, np.int64))
@@ -187,8 +186,11 @@ class HealChecker:
         writes = self.get_unread_writes()
         if not writes["is_acknowledged"].all():
             for address, position, *_ in writes[~writes["is_acknowledged"]].tolist():
-                if block := self._open_block(address, position, position):
-                    block.is_unfenced = True  # until a read has shown the block's state
+                block = self.state.open_blocks.get(address)
+                if block and not block.is_unfenced:  # it may have replaced nothing
+                    block.changed_position = max(block.changed_position, position)
+                else:
+                    self._open_block(address, position, position)
             self.state.unread_writes = bytearray(writes[writes["is_acknowledged"]].tobytes())
 
     def _open_block(self, address: int, start: int, position: int) -> BlockObligation | None:
@@ -222,12 +224,20 @@ class HealChecker:
             return
         if previous and is_match:
             previous.record_location(found, position)
-            previous.is_unfenced |= bool(history.flags)
             is_overwritten = changed > previous.changed_position
+            previous.is_unfenced |= bool(history.flags & UNFENCED_UNKNOWN) and not is_overwritten
             self._close_block(
                 previous, changed if is_overwritten else read.end.time, is_overwritten
             )
             return
+        wrong, servers = list_wrong_copies(found, history), found.location.servers
+        if not (previous or wrong or is_short):  # an unread copy reopens nothing
+            now = read.end.time
+            if (
+                state.faults.compute_deadline(Bound.EARLIEST, changed, self.window, servers, now)[0]
+                <= 0
+            ):
+                return
         if (block := self._open_block(found.address, changed, changed)) is None:
             return
         if not previous:
@@ -237,20 +247,26 @@ class HealChecker:
         block.read_at, block.is_unfenced = read.begin, bool(history.flags)
         if not block.record_location(found, position):
             return
-        wrong = list_wrong_copies(found, history)
         block.record_shortage(is_short, position, is_continuous)
         block.record_copies(found, history, wrong, position)
-        suspects = [(copy.server, copy.content) for copy in wrong] + [
-            (NO_SERVER, MISSING)
-        ] * is_short
-        if any(self._is_reported(found.address, *suspect) for suspect in suspects):
+        wrong_servers = [copy.server for copy in wrong] + [NO_SERVER] * is_short
+        if any(self._is_reported(block, key, block.suspects[key].content) for key in wrong_servers):
             del state.open_blocks[found.address]
         else:
-            block.record_wrong_reads(found, read, [server for server, _ in suspects], self.window)
+            block.record_wrong_reads(found, read, wrong_servers, state.faults, self.window)
 
-    def _is_reported(self, address: int, server: int, content: int) -> bool:
-        proof = (violation := self.state.violations.get(address)) and violation.proof
-        return bool(proof and (proof.server, proof.content) == (server, content))
+    def _is_reported(self, block: BlockObligation, server: int, content: int) -> bool:
+        """A later fault, or a write that can cause `content` anew, makes it a new violation."""
+        violation = self.state.violations.get(block.address)
+        if not (violation and (proof := violation.proof)):
+            return False
+        is_rewritten = (
+            content <= ZEROS and server != NO_SERVER and block.changed_position > proof.end
+        )
+        has_fault = self.state.faults.has_fault_between(block.servers, proof.end, block.read_at)
+        return (proof.server, proof.content) == (server, content) and not (
+            is_rewritten or has_fault
+        )
 
     def _close_block(self, block: BlockObligation, time: int, is_overwritten: bool) -> None:
         del self.state.open_blocks[block.address]
@@ -272,7 +288,7 @@ class HealChecker:
         if (result := block.decide_result(state.faults, self.window, is_final)) is None:
             return False
         if (proof := result.proof) and not state.failure:
-            if self._is_reported(block.address, proof.server, proof.content):
+            if self._is_reported(block, proof.server, proof.content):
                 return True
             state.violations[block.address] = result
             if len(state.violations) > _MAX_VIOLATIONS:
@@ -348,16 +364,16 @@ class HealChecker:
                     decidable.add(key)
         if decidable:
             for block in (*state.open_blocks.values(), *state.closed_blocks):
-                if not block.is_unfenced:
-                    decidable.difference_update(heal.fault.id for heal in self._list_heals(block))
+                decidable.difference_update(heal.fault.id for heal in self._list_heals(block))
             self._close_heals([key for key in state.fault_heals if key in decidable])
 
     def _close_heals(self, keys: list[str]) -> None:
         for key in keys:
             heal = self.state.fault_heals.pop(key)
-            if self.state.failure:
-                heal.record_result(ObligationResult.UNOBSERVED, self.state.failure)
             result = heal.decide_result(self.state.faults)
+            if self.state.failure and not (result and result.result == ObligationResult.VIOLATED):
+                unobserved = ObligationResult.UNOBSERVED
+                result = HealResult(AccountName.HEALS, key, unobserved, self.state.failure)
             self.state.heal_results.append((key, result))
             self._results += filter(None, [result])
         self._index_heals()
@@ -368,9 +384,11 @@ class HealChecker:
         self._decide_blocks(is_final=True)
         for block in state.open_blocks.values():
             is_due = block.compute_deadline(state.faults, self.window, now).remaining <= 0
-            if (is_due and not block.is_unfenced) or block.was_overdue:
-                self._abandon_block(block, block.reason, now)
-            elif not block.is_unfenced and (block.has_lacked_copy or self._list_heals(block)):
+            if is_due or block.was_overdue:
+                is_excused = block.is_unfenced and not block.was_overdue
+                reason = UnobservedReason.UNFENCED_WRITE if is_excused else block.reason
+                self._abandon_block(block, reason, now)
+            elif block.has_lacked_copy or self._list_heals(block):
                 self._abandon_block(block, UnobservedReason.NOT_DUE, now)
         writes = self.get_unread_writes()
         self._count_unread_writes(writes[writes["position"] < now - self.window])

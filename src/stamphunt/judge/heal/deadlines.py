@@ -3,10 +3,12 @@
 Times and durations are nanoseconds. `servers` is None if any server may be involved.
 """
 
+import bisect
 import itertools
 from collections.abc import Iterator
 from enum import Enum, auto
 from functools import cached_property
+from operator import itemgetter
 from typing import NamedTuple
 
 from msgspec import Struct, field
@@ -35,11 +37,6 @@ class Deadline(NamedTuple):
     is_stalled: bool  # stalls have more than doubled its window
 
 
-class _Report(Struct, array_like=True):
-    reported_at: int
-    interval: FaultInterval
-
-
 def convert_seconds(seconds: float) -> int:
     return round(seconds * NANOSECONDS_PER_SECOND)
 
@@ -57,27 +54,31 @@ def compute_retention(window: int) -> int:
 class FaultHistory(Struct, dict=True):
     table: FaultTable = field(default_factory=FaultTable)
     # By server and ID, in the order of their last reports.
-    faults: dict[int, dict[str, _Report]] = {}
-    stalls: dict[int, dict[str, _Report]] = {}
+    faults: dict[int, dict[str, FaultInterval]] = {}
+    stalls: dict[int, dict[str, FaultInterval]] = {}
     epochs: dict[int, tuple[int, int]] = {}  # the first and the last known time of each
     epoch_changes: dict[int, EpochChange] = {}  # by new epoch
 
     def apply_update(self, update: FaultUpdate) -> list[FaultInterval]:
         """Return the new and the changed intervals."""
         self.record_instant(update.created_at)
-        self._fault_times.clear()
+        self._clear_caches()
         intervals = self.table.apply_update(update)
         for item in intervals:
             index = self.stalls if item.action == STALL_ACTION else self.faults
             for server in [_ALL_SERVERS] if item.servers is None else item.servers:
-                reports = index.setdefault(server, {})
-                reports.pop(item.id, None)
-                reports[item.id] = _Report(update.created_at.time, item)
+                intervals_by_id = index.setdefault(server, {})
+                intervals_by_id.pop(item.id, None)
+                intervals_by_id[item.id] = item
         return intervals
 
-    def record_instant(self, instant: Instant) -> None:
+    def record_instant(self, instant: Instant, change: EpochChange | None = None) -> None:
+        if change:
+            self.epoch_changes.setdefault(change.epoch, change)
         first, last = self.epochs.get(instant.epoch, (instant.time, instant.time))
         self.epochs[instant.epoch] = min(first, instant.time), max(last, instant.time)
+        if len(self.epochs) > 1:
+            self._stall_spans.clear()
 
     def compute_deadline(
         self,
@@ -111,37 +112,58 @@ class FaultHistory(Struct, dict=True):
                 end, is_stalled = max((end, is_stalled), extended)
         return Deadline(end - self._convert_time(now, bound), is_stalled)
 
+    def get_watermark(self, servers: ServerScope) -> int:
+        """Return that of `table`, whose cost grows with the open faults."""
+        if servers not in self._watermarks:
+            self._watermarks[servers] = self.table.get_watermark(servers)
+        return self._watermarks[servers]
+
     def has_fault_between(self, servers: ServerScope, start: int, end: int) -> bool:
         """Return whether a fault of `servers` began after `start`, and not after `end`."""
         return any(start < item[0] <= end for item in self._list_fault_times(Bound.LATEST, servers))
 
     def iterate_faults(self, servers: ServerScope) -> Iterator[FaultInterval]:
         """A fault of several `servers` is repeated."""
-        for reports in _select_reports(self.faults, servers):
-            yield from (report.interval for report in reports.values())
+        for intervals_by_id in _select_intervals(self.faults, servers):
+            yield from intervals_by_id.values()
 
     def remove_expired(self, now: int, window: int) -> None:
         """Forget what cannot affect a deadline at `now` any more. `window` is that of a write."""
-        self._fault_times.clear()
+        self._clear_caches()
         now, longest = self._convert_time(now, Bound.LATEST), window
 
         def is_expired(item: FaultInterval, own_window: int) -> bool:
             end = self._convert_time(item.end.latest.time if item.end else NEVER, Bound.LATEST)
             return end + compute_retention(own_window) < now
 
-        for reports in self.faults.values():
-            for key, report in list(reports.items()):
-                own_window = convert_seconds(report.interval.heal_window_seconds)
+        for intervals_by_id in self.faults.values():
+            for key, fault in list(intervals_by_id.items()):
+                own_window = convert_seconds(fault.heal_window_seconds)
                 longest = max(longest, own_window)
-                if is_expired(report.interval, own_window):
-                    del reports[key]
-        for reports in self.stalls.values():
-            while reports and is_expired(reports[key := next(iter(reports))].interval, longest):
-                del reports[key]
+                if is_expired(fault, own_window):
+                    del intervals_by_id[key]
+        for intervals_by_id in self.stalls.values():
+            while intervals_by_id and is_expired(
+                intervals_by_id[key := next(iter(intervals_by_id))], longest
+            ):
+                del intervals_by_id[key]
 
     @cached_property
     def _fault_times(self) -> dict[tuple[Bound, ServerScope], list[tuple[int, int, int]]]:
         return {}
+
+    @cached_property
+    def _stall_spans(self) -> dict[tuple[Bound, ServerScope], list[tuple[int, int]]]:
+        return {}
+
+    @cached_property
+    def _watermarks(self) -> dict[ServerScope, int]:
+        return {}
+
+    def _clear_caches(self) -> None:
+        self._watermarks.clear()
+        self._fault_times.clear()
+        self._stall_spans.clear()
 
     def _list_fault_times(self, bound: Bound, servers: ServerScope) -> list[tuple[int, int, int]]:
         """Return the begin, the end and the window of each fault, ascending."""
@@ -160,6 +182,26 @@ class FaultHistory(Struct, dict=True):
             self._fault_times[bound, servers] = sorted(times)
         return self._fault_times[bound, servers]
 
+    def _list_stall_spans(self, bound: Bound, servers: ServerScope) -> list[tuple[int, int]]:
+        """Return the union of the stalls, ascending, in converted times."""
+        if (bound, servers) not in self._stall_spans:
+            times = set()
+            for stalls in _select_intervals(self.stalls, servers):
+                for item in stalls.values():
+                    assert item.end is not None
+                    outer = item.begin.earliest.time, item.end.latest.time
+                    inner = item.begin.latest.time, item.end.earliest.time
+                    times.add(outer if bound == Bound.LATEST else inner)
+            spans: list[tuple[int, int]] = []
+            for begin, end in sorted(times):
+                begin, end = self._convert_time(begin, bound), self._convert_time(end, bound)
+                if spans and begin <= spans[-1][1]:
+                    spans[-1] = spans[-1][0], max(end, spans[-1][1])
+                elif begin < end:
+                    spans.append((begin, end))
+            self._stall_spans[bound, servers] = spans
+        return self._stall_spans[bound, servers]
+
     def _get_end_watermark(self, servers: ServerScope) -> int:
         """Return a time before which no open fault of `servers` has ended."""
         watermark = self.table.watermark
@@ -173,30 +215,18 @@ class FaultHistory(Struct, dict=True):
 
         From then on, only a whole `window` without a stall counts.
         """
-        spans = []
-        for reports in _select_reports(self.stalls, servers):
-            for report in reversed(reports.values()):
-                if report.reported_at < start:
-                    break
-                begin, end = report.interval.begin, report.interval.end
-                assert end is not None
-                times = (
-                    (begin.earliest.time, end.latest.time)
-                    if bound == Bound.LATEST
-                    else (begin.latest.time, end.earliest.time)
-                )
-                spans.append([self._convert_time(min(time, now), bound) for time in times])
         counted_until = self._convert_time(start, bound)
         if bound == Bound.LATEST:  # older stalls are forgotten
             oldest = self._convert_time(now, bound) - compute_retention(window)
             counted_until = max(counted_until, oldest)
         deadline, stalled = counted_until + window, 0
-        for span_begin, span_end in sorted(spans):
-            if span_begin > deadline:
+        spans, limit = self._list_stall_spans(bound, servers), self._convert_time(now, bound)
+        for span_begin, span_end in spans[bisect.bisect(spans, counted_until, key=itemgetter(1)) :]:
+            if span_begin > min(deadline, limit):
                 break
-            if (length := span_end - max(span_begin, counted_until)) > 0:
-                stalled, counted_until = stalled + length, span_end
-                deadline = deadline + length if stalled <= window else span_end + window
+            if (length := min(span_end, limit) - max(span_begin, counted_until)) > 0:
+                stalled += length
+                deadline = deadline + length if stalled <= window else min(span_end, limit) + window
         return deadline, stalled > window
 
     def _convert_time(self, time: int, bound: Bound) -> int:
@@ -216,9 +246,9 @@ class FaultHistory(Struct, dict=True):
         return time - skipped
 
 
-def _select_reports(
-    index: dict[int, dict[str, _Report]], servers: ServerScope
-) -> list[dict[str, _Report]]:
+def _select_intervals(
+    index: dict[int, dict[str, FaultInterval]], servers: ServerScope
+) -> list[dict[str, FaultInterval]]:
     if servers is None:
         return list(index.values())
     return [index[server] for server in (*servers, _ALL_SERVERS) if server in index]

@@ -88,8 +88,10 @@ class FaultHeal(Struct, array_like=True):
         limit = end.earliest.time + window + compute_resolution(window)
         reads = [block.right_reads.get(server, (NEVER, 0)) for server in self.servers]
         was_right = all(first <= limit and last >= end.earliest.time for first, last in reads)
+        last_begin = of.time if result == ObligationResult.MET else limit
         has_later_fault = any(
-            item.begin.earliest.time <= of.time and (not item.end or item.end.latest > end.latest)
+            item.begin.earliest.time <= last_begin
+            and (not item.end or item.end.latest > end.latest)
             for item in faults.iterate_faults(block.servers)
         )
         if (result == ObligationResult.MET and of.time <= limit) or (

@@ -5,6 +5,7 @@ An obligation first collects evidence. `decide_result` weighs it once the faults
 
 from msgspec import Struct
 
+from stamphunt.clock.machine import NANOSECONDS_PER_SECOND
 from stamphunt.judge.heal.copies import BlockState, WrongCopy
 from stamphunt.judge.heal.deadlines import (
     Bound,
@@ -22,7 +23,10 @@ from stamphunt.model.placement import LocatedExtent
 # Without a version, two reads can both fall into brief moves away and back.
 UNVERSIONED_READ_COUNT = 8
 
-_MAX_WRONG_READS = 256  # of one obligation, while the fault watermark stands still
+_LOCATION_AGE = 2 * NANOSECONDS_PER_SECOND  # a younger one is blamed for an unobserved result
+_MAX_WRONG_READS = (
+    8  # of one obligation that wait for the fault watermark: the oldest, and the last
+)
 
 
 class Suspect(Struct, array_like=True, gc=False):
@@ -48,6 +52,7 @@ class SuspectRead(Struct, array_like=True, gc=False):
     end: int
     is_repeated: bool
     is_located: bool  # a later query has returned the same location
+    is_overdue: bool = False  # all faults before it are known, and it began after the deadline
 
 
 class HealResult(Struct, frozen=True, array_like=True):
@@ -110,7 +115,7 @@ class BlockObligation(Struct, array_like=True):
             return False
         if location != self.location:
             self.located_at = position if is_moved or self.location else block.located_at
-            if self.location is not None or self.located_at > self.start:
+            if self.location and self.reason != UnobservedReason.FAULT_ON_OTHER_SERVER:
                 self.reason = UnobservedReason.MOVED
             self.location = location
             self.suspects = {key: item for key, item in self.suspects.items() if key == NO_SERVER}
@@ -151,21 +156,31 @@ class BlockObligation(Struct, array_like=True):
                 may_be_new = block.may_move_unseen and content in (ZEROS, MISSING)
                 since = max(changed, now if may_be_new else self.located_at)
                 self.suspects[server] = Suspect(content, since, self.read_at)
+                if since > max(changed, self.opened_at - _LOCATION_AGE):
+                    self.reason = UnobservedReason.MOVED
 
     def record_wrong_reads(
-        self, block: BlockObservation, read: ReplicaObservation, servers: list[int], window: int
+        self,
+        block: BlockObservation,
+        read: ReplicaObservation,
+        servers: list[int],
+        faults: FaultHistory,
+        window: int,
     ) -> None:
-        """Keep the reads of the suspects of `servers` that are at least `window` old."""
-        for server in servers:
+        """Keep the read of a suspect of `servers`, unless the known faults excuse it already."""
+        for server in sorted(
+            servers, key=lambda item: (item == NO_SERVER, self.suspects[item].since)
+        ):
             suspect = self.suspects[server]
-            if read.begin >= suspect.since + window and len(self.wrong_reads) < _MAX_WRONG_READS:
-                may_be_move = block.may_move_unseen and suspect.content <= ZEROS
-                is_repeated = suspect.read_count >= (UNVERSIONED_READ_COUNT if may_be_move else 2)
-                times = suspect.since, read.begin, read.end.time
-                is_located = block.location_after is not None
-                self.wrong_reads.append(
-                    SuspectRead(server, suspect.content, *times, is_repeated, is_located)
-                )
+            may_be_move = block.may_move_unseen and suspect.content <= ZEROS
+            is_repeated = suspect.read_count >= (UNVERSIONED_READ_COUNT if may_be_move else 2)
+            times = suspect.since, read.begin, read.end.time
+            is_located = block.location_after is not None
+            item = SuspectRead(server, suspect.content, *times, is_repeated, is_located)
+            if read.begin >= suspect.since + window and self._is_overdue(item, faults, window):
+                self.wrong_reads[_MAX_WRONG_READS - 1 :] = [item]
+                if is_repeated:
+                    return
 
     def compute_deadline(self, faults: FaultHistory, window: int, now: int) -> Deadline:
         """Return the earliest one. A copy that is not listed may be on a server that is healing."""
@@ -199,7 +214,7 @@ class BlockObligation(Struct, array_like=True):
         elif is_timely or self.is_unfenced:
             return self._create_result(ObligationResult.SUPERSEDED, now)
         elif (
-            faults.table.get_watermark(None if self.has_lacked_copy else self.servers) < now
+            faults.get_watermark(None if self.has_lacked_copy else self.servers) < now
             and not is_final
         ):
             return None
@@ -211,27 +226,36 @@ class BlockObligation(Struct, array_like=True):
 
     def _find_proof(self, faults: FaultHistory, window: int) -> SuspectRead | None:
         """Consume the wrong reads whose faults are all known."""
-        remaining = []
-        for read in self.wrong_reads:
-            # The store does not say where it will put a missing copy.
-            scope: ServerScope = None if read.server == NO_SERVER else self.servers
-            if faults.table.get_watermark(scope) < read.end:
-                remaining.append(read)
-                continue
-            deadline = faults.compute_deadline(Bound.LATEST, read.since, window, scope, read.end)
-            if deadline.remaining + read.end - read.begin > 0:
-                if scope is None:
-                    self.reason = UnobservedReason.FAULT_ON_OTHER_SERVER
-            elif read.is_repeated and read.is_located:
+        remaining: list[SuspectRead] = []
+        for index, read in enumerate(self.wrong_reads):
+            if not read.is_overdue:
+                if faults.get_watermark(self._get_scope(read)) < read.end:
+                    remaining += self.wrong_reads[index:]
+                    break
+                if not self._is_overdue(read, faults, window):
+                    continue
+            if read.is_repeated and read.is_located:
                 return read
-            else:
-                self.was_overdue, self.reason = True, UnobservedReason.UNCONFIRMED
-                if read.is_repeated:
-                    self.reason = UnobservedReason.UNKNOWN_LOCATION
-                    if self.closed_at is None and all(item.is_located for item in remaining):
-                        remaining.append(read)  # a later query can still confirm it
+            read.is_overdue, self.was_overdue = True, True
+            self.reason = UnobservedReason.UNCONFIRMED
+            if read.is_repeated:
+                self.reason = UnobservedReason.UNKNOWN_LOCATION
+                if self.closed_at is None and not remaining:
+                    remaining.append(read)  # a later query can still confirm it
         self.wrong_reads = remaining
         return None
+
+    def _get_scope(self, read: SuspectRead) -> ServerScope:
+        """The store does not say where it will put a missing copy."""
+        return None if read.server == NO_SERVER else self.servers
+
+    def _is_overdue(self, read: SuspectRead, faults: FaultHistory, window: int) -> bool:
+        scope = self._get_scope(read)
+        deadline = faults.compute_deadline(Bound.LATEST, read.since, window, scope, read.end)
+        is_overdue = deadline.remaining + read.end - read.begin <= 0
+        if scope is None and not is_overdue:
+            self.reason = UnobservedReason.FAULT_ON_OTHER_SERVER
+        return is_overdue
 
     def _create_result(
         self, result: ObligationResult, time: int, proof: SuspectRead | None = None
