@@ -55,7 +55,8 @@ One run of 2af11bb, with 3,805 tests, took **1,037 s**: 38 s to install, 45 s to
 tests and 885 s of slow ones. Other jobs took about half of the machine, and 186 threads were runnable
 on average. The tests used 15,449 CPU-seconds by `getrusage`, against 17,732 for 3,622 tests before.
 The changes were not timed one by one, and no run had an idle machine. `tests/durations.tsv` is from this run.
-On six workers of the loaded machine, `make test` took 175 s and 770 CPU-seconds.
+On six workers of the loaded machine, `make test` took 175 s and 770 CPU-seconds with isolated file systems.
+Later, with 430 more tests, it took 520 s and 940 CPU-seconds on the disk that the other jobs also kept busy.
 
 Three things failed:
 
