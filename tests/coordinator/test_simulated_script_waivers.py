@@ -5,6 +5,7 @@ from operator import methodcaller
 
 import pytest
 
+from stamphunt.coordinator.scripted_files import ScriptedFiles
 from stamphunt.judge.files.entries import ScriptOutcome
 from stamphunt.model.findings import FindingKind
 from stamphunt.workload.files.execution import ScriptExecution
@@ -55,6 +56,15 @@ def corrupt_script_at_restart(change):
                 group, *_ = candidates[0]
                 store.call_later(REPAIR_DELAY, group.change_copy, SERVER, lambda _: group.expected)
 
+    compare_copies_again = ScriptedFiles.compare_copies_again
+
+    async def repair_and_compare_copies(files):
+        """The read-back precedes this comparison, and may repair a copy."""
+        if change == "late_repair_and_return" and not files._context.is_verify:
+            group, *_ = candidates[0]
+            group.change_copy(SERVER, lambda _: group.expected)
+        await compare_copies_again(files)
+
     def change_and_run_follow_up(run, name):
         group, path, absent_path = candidates[0]
         match change:
@@ -65,10 +75,11 @@ def corrupt_script_at_restart(change):
             case "other_file":
                 inode = group.expected.inodes[path]
                 group.change_copy(SERVER, methodcaller("add_name", absent_path, inode))
-            case "repair_and_return":
+            case "repair_and_return" | "late_repair_and_return":
                 corrupt_copy(SERVER, FIRST_OFFSET)
         return run_follow_up(run, name)
 
+    ScriptedFiles.compare_copies_again = repair_and_compare_copies
     ScriptExecution.run_script = run_and_record_script
     SimulatedStore.run_hook = run_hook_and_corrupt
     SimulatedRun._run_follow_up = change_and_run_follow_up
@@ -84,6 +95,7 @@ def corrupt_script_at_restart(change):
         ("other_file", "table", "fail"),
         ("other_copy", "chunks", "fail"),
         ("repair_and_return", "table", "fail"),
+        ("late_repair_and_return", "table", "fail"),
     ],
 )
 def test_action_covers_only_the_script_damage_of_the_last_audit(change, placement, expected):
