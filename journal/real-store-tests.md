@@ -52,7 +52,7 @@ No workload, limit, seed or waiver has changed. "Confirmed" means the rule above
 | `test_store_passes_the_faults_that_follow_from_its_description`, `test_changed_byte_is_located`, both undamaged runs of `test_second_run_continues_after_a_restart_and_a_replaced_brick` | `pass` | Confirmed |
 | `test_gluster_passes_and_its_new_brick_is_verified` | The findings equal the differing blocks; `pass` with `replace-brick` | Confirmed, and each differing block is reported |
 | `test_moosefs_without_any_chunk_fails_a_client_only_run` | `fail` | `fail`, and confirmed |
-| `test_healthy_store_passes`, `test_verdict_on_cephfs_agrees_with_an_independent_reader` | `pass` with waivers, rare findings, no wrong copy; on CephFS only scripted files | Confirmed, and rare |
+| `test_healthy_store_passes`, `test_verdict_on_cephfs_agrees_with_an_independent_reader` | `pass` with waivers, rare findings, no wrong copy; on CephFS only scripted files | Confirmed, and rare. A client's finding blames no copy |
 | `test_basic_operations_on_moosefs_show_only_its_confirmed_defects` | `pass`, and a matcher per defect | Confirmed, and rare |
 | `test_gluster_corrupts_sizes_only_with_shards` | `fail` with shards, else `pass` | Confirmed. An excess size is still required with shards, and forbidden without |
 | `test_gluster_tutorial.py`, the healthy step | `pass`, no finding | Confirmed |

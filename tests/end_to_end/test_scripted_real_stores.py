@@ -53,6 +53,9 @@ def waive_client_findings(*kinds):
 
 def assert_findings_are_rare(verdict, findings):
     """A race is rare. A wrong rule or adapter would give a finding on most scripts."""
+    # The oracle confirms a client's finding by its reply alone, not the replicas that it blames.
+    replicas = [copy for item in findings if item["source"] != "audit" for copy in item["replicas"]]
+    assert {copy["state"] for copy in replicas}.isdisjoint({"wrong", "missing"})
     assert len({item["file"] for item in findings}) < (
         MAX_FINDINGS_PER_STEP * verdict["counts"]["file_steps_acknowledged"]
     )
