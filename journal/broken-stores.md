@@ -28,5 +28,8 @@ A rank test gives one run the same weight whether it has 21 findings or 2,945. T
 let any single run pass. A run with over ten times the rate of the baseline's worst, and at least 100 findings, now leaves the gate
 `inconclusive`. Both limits are judgments. Retries count too. The effect on the error rates of recorded campaigns was not measured.
 
+At first the gate ignored the control runs, and passed although one had found corruption. Their load differs from the seeds', so rates
+are not compared, but a kind that the baseline lacks leaves the gate `inconclusive`.
+
 `test_one_event_with_many_findings_is_one_trial` demanded `pass` for 5,000 findings against 1, which is this bug. Its replacement
 demands `inconclusive`, and `pass` with the sides swapped.

@@ -297,3 +297,13 @@ def test_seed_that_breaks_the_store_passes_only_if_one_of_the_baseline_did():
     broken = [*healthy, create_run(9, hits=[0], has_broken_store=True)]
     assert decide_gate(broken, healthy)[0] == "inconclusive"
     assert decide_gate(broken, broken)[0] == "pass"
+
+
+@pytest.mark.parametrize(
+    ("kind", "waived_count", "expected"),
+    [("lost_write", 0, "pass"), ("corrupt_block", 1, "pass"), ("corrupt_block", 0, "inconclusive")],
+)
+def test_control_run_rules_out_pass_only_with_a_new_kind(kind, waived_count, expected):
+    runs = create_runs(hits=[0])
+    control = create_run(1, hits=[0], signature=create_signature(kind), waived_count=waived_count)
+    assert Gate(runs, runs).decide_outcome(range(1, 9), [control])[0] == expected

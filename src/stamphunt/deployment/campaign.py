@@ -466,7 +466,10 @@ class _CampaignRunner:
         campaign.reasons += notes
         campaign.signatures = list_signature_results(self._gate)
         if self._baseline:
-            outcome, reasons = self._gate.decide_outcome({plan.seed for plan in self._replays})
+            outcome, reasons = self._gate.decide_outcome(
+                {plan.seed for plan in self._replays},
+                [self._record_trials(self._directory / run.directory) for run in failed_controls],
+            )
             if outcome != "fail" and not campaign.is_finished:
                 outcome, reasons = "pending", [_UNFINISHED_REASON]
             elif outcome != "fail" and shortfalls:

@@ -106,11 +106,17 @@ class Gate:
             for family, decision in self._families.items()
         )
 
-    def decide_outcome(self, seeds: Collection[int]) -> tuple[Outcome, list[str]]:
-        """`seeds` are those of the baseline that the candidate was to replay."""
+    def decide_outcome(
+        self, seeds: Collection[int], control_runs: Sequence[RunTrials] = ()
+    ) -> tuple[Outcome, list[str]]:
+        """`seeds` are those of the baseline that the candidate was to replay.
+
+        `control_runs` have another load, so only their kinds of findings are compared.
+        """
         changes = [item for item in self._families.values() if item.status != "known"]
         failures = [f"{item.status}: {item.reason}" for item in changes if item.is_confirmed]
         doubts = [f"possibly {i.status}: {i.reason}" for i in changes if not i.is_confirmed]
+        doubts += self._describe_new_families(control_runs)
         notes = []
         if doubts and not failures:
             notes.append(
@@ -141,6 +147,15 @@ class Gate:
             for seed, run in self._find_unjudged_runs().items()
             if not self._is_shortfall_known(run) or (seed in seeds and count < min_count)
         ]
+
+    def _describe_new_families(self, control_runs: Sequence[RunTrials]) -> list[str]:
+        metrics = CampaignMetrics(control_runs)
+        families = {item.family for item in metrics.signatures if not metrics.is_waived(item)}
+        return sorted(
+            f"possibly new: a control run has {family.describe_family()}, which the baseline lacks"
+            for family in families
+            if family not in self.baseline.families
+        )
 
     def _list_gaps(self) -> Iterator[tuple[str, bool]]:
         """Yield what the candidate's runs could not show, and whether the baseline has that gap."""

@@ -14,8 +14,12 @@ from tests.support.command_line import run_stamphunt
 pytestmark = pytest.mark.slow
 
 # The second pause stops the heal daemon, or with `transient` only until the third one.
+# With `corrupting`, the third one overwrites a data file of the newest run.
 HOOKS = """[hooks]
 pause = '''touch paused; echo >>pauses
+if test -e corrupting -a $(wc -l <pauses) = 3; then
+    dd if=/dev/urandom of="$(ls -td store/*/ | head -n 1)f0" bs=64K count=1 conv=notrunc
+fi
 case $(wc -l <pauses) in 2) touch stopped;; 3) test ! -e transient || rm stopped;; esac'''
 resume = "rm -f paused"
 """
@@ -79,3 +83,16 @@ def test_campaign_goes_on_after_a_single_missed_heal(tmp_path, arguments):
     run_stamphunt(*arguments, exit_code=1)
     assert read_verdicts(tmp_path / "all") == [["pass", "fail", "pass"], ["pass"]]
     assert not json.loads((tmp_path / "all/seed-2/trials.json").read_text())["has_broken_store"]
+
+
+def test_gate_does_not_pass_a_new_kind_of_finding_in_a_control_run(tmp_path, arguments):
+    (tmp_path / "transient").touch()
+    run_stamphunt(*arguments, exit_code=1)
+    baseline = (tmp_path / "all").rename(tmp_path / "baseline")
+    run_stamphunt("clean", baseline)
+    (tmp_path / "pauses").unlink()
+    (tmp_path / "corrupting").touch()
+    run_stamphunt(*arguments, f"--baseline={baseline}", exit_code=3)
+    assert read_verdicts(tmp_path / "all") == [["pass", "fail", "pass"], ["fail"]]
+    reasons = json.loads((tmp_path / "all/campaign.json").read_text())["gate_reasons"]
+    assert any("control run" in reason for reason in reasons), reasons
