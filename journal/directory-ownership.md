@@ -40,13 +40,17 @@ and resume while its own fault keeps the store down. A corrupt block is not over
 
 **What failed.** The first version read the record before `verify`. On a store whose reads repair a file, four tests of
 `test_pending_verification.py` then passed with a corrupt copy of the probe file. A local verification only reads, so it now checks the record
-afterwards, and discards its result if it is refused. That refusal takes as long as the verification. For the same reason, a run
+afterwards. That refusal takes as long as the verification. Discarding the refused result was a wrong pass: the read-back had repaired
+the store, and the retry, with `--moved` or a readable record, found nothing. So a failed result is kept aside until a check succeeds,
+and the refusal that needs no store comes first. For the same reason, a run
 that ends as `pending` writes no last token, and leaves its commit marks.
 
 **Limits.**
 
 - A snapshot from during a run that then crashed has the current token. Only the commit marks of that machine expose it, so elsewhere it needs `--moved`.
 - A stop and a resume must use the record before the probe file's copies are compared. A store that repairs on a read can then hide a wrong copy of that file.
+- An outdated copy's verification reads the store before it is refused, and so can make it repair damage. If it is killed before the
+  check, that copy's `status` shows its false findings.
 - A volume that is rolled back counts as the original. It is accepted if the record is damaged too, or was removed by `clean`.
 - Two directories that write their tokens within the same milliseconds can both go on, because a session has no compare-and-swap.
 - A directory and etcd that are restored together agree with each other. The nodes then refuse a run, but `clean` does not.

@@ -28,6 +28,7 @@ from stamphunt.deployment.execution import (
 )
 from stamphunt.deployment.leftover_faults import has_leftover_faults
 from stamphunt.deployment.owner_record import (
+    check_end_is_recorded,
     check_owner_record,
     record_writes,
 )
@@ -43,6 +44,7 @@ from stamphunt.model.output_files import (
     FINISH_REQUEST_FILE,
     JUNIT_FILE,
     LOCK_FILE,
+    REFUSED_VERIFY_DIRECTORY,
     REPORT_FILE,
     STATUS_FILE,
     STORE_DESCRIPTION_FILE,
@@ -88,8 +90,7 @@ def run_scenario(
     )
     if earlier_directory:
         spec = plan_continuation(spec, earlier_directory, cluster_file)
-        if cluster is not None:  # otherwise after the verification
-            check_owner_record(earlier_directory, spec, cluster)
+        _check_before_verification(earlier_directory, cluster)
     _check_machines(spec, cluster, load_host_config(host_config))
     store_description = load_host_config(host_config).describe_store()
     files.create_run_directory(directory)
@@ -176,18 +177,44 @@ def verify_run(
         _check_machines(spec, cluster, config)
     with files.lock_run_directory(directory), lock_cluster(cluster):
         check_history_is_current(directory, spec)  # the previous holder may have changed that
-        if cluster is not None:
-            check_owner_record(find_owner_directory(directory), spec, cluster)
+        _check_before_verification(find_owner_directory(directory), cluster)
         files.write_spec(results := _prepare_verify_directory(directory), spec)
         verdict = execute_run(prepare_machine(spec, directory, cluster, True), config, on_status)
-        # A read of the record may repair the probe file, whose copies must be compared first.
         if cluster is None and verdict.verdict in ("pass", "fail"):
-            try:
-                check_owner_record(find_owner_directory(directory), spec, None)
-            except ConfigurationError:  # the findings may be another directory's writes
-                shutil.rmtree(results.resolve())
-                raise
+            return _confirm_verification(directory, results.resolve(), verdict)
         return verdict
+
+
+def _check_before_verification(directory: Path, cluster: Cluster | None) -> None:
+    """A local run's record is read only afterwards, because that may repair the probe file."""
+    spec = files.read_spec(directory)
+    if cluster is None:
+        check_end_is_recorded(directory, spec)
+    else:
+        check_owner_record(directory, spec, cluster)
+
+
+def _confirm_verification(directory: Path, results: Path, verdict: Verdict) -> Verdict:
+    """Check the owner record, and return the verdict that is then in `results`.
+
+    The findings of a refused verification may be another directory's writes. If they are not, its
+    reads may have repaired the damage, so they count once the record proves `directory` current.
+    """
+    refused = results.with_name(REFUSED_VERIFY_DIRECTORY)
+    try:
+        check_owner_record(find_owner_directory(directory), files.read_spec(directory), None)
+    except ConfigurationError:
+        if verdict.verdict == "fail" and not refused.exists():
+            results.rename(refused)
+        else:
+            shutil.rmtree(results)
+        raise
+    if refused.exists() and verdict.verdict == "fail":
+        refused.rename(files.create_verification_path(refused.parent))
+    elif refused.exists():
+        shutil.rmtree(results)
+        return files.read_verdict(refused.rename(results))
+    return verdict
 
 
 def _prepare_verify_directory(directory: Path) -> Path:

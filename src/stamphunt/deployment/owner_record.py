@@ -66,11 +66,18 @@ def check_owner_record(directory: Path, spec: RunSpec, cluster: Cluster | None) 
             f"{'etcd' if cluster else spec.layout.get_path(spec.layout.file_count)} is missing, "
             "unreadable or damaged. Until it can be read, only the original directory is accepted"
         )
-    is_current = tokens.is_released or has_commit_marks(directory, spec)
-    if not is_current and get_directory_origin(directory) != "moved":
+    check_end_is_recorded(directory, spec)
+
+
+def check_end_is_recorded(directory: Path, spec: RunSpec) -> None:
+    """Raise ConfigurationError for a copy that no token can prove current. It needs no store."""
+    if has_private_store(spec) or get_directory_origin(directory) != "copy":
+        return
+    if not (_load_tokens(directory).is_released or has_commit_marks(directory, spec)):
         raise ConfigurationError(
-            f"{problem}, and may be outdated: that run has recorded no end in the store. If the "
-            "run has not gone on since this copy was made, pass --moved"
+            f"{directory} is a copy of a run's directory, and may be outdated: that run has "
+            "recorded no end in the store. If the run has not gone on since this copy was made, "
+            "pass --moved"
         )
 
 

@@ -41,6 +41,8 @@ JUNIT_FILE = "junit.xml"
 BUNDLE_FILE = "bundle.tar.gz"
 VERIFY_DIRECTORY = "verify"
 VERIFY_NOTES_DIRECTORY = f"{VERIFY_DIRECTORY}/notes"  # a verification does not journal its findings
+# A failed verification after which the owner record did not prove the directory to be current.
+REFUSED_VERIFY_DIRECTORY = "refused-verify"
 MINIMIZE_DIRECTORY = "minimize"
 LOGS_DIRECTORY = "logs"
 NODES_DIRECTORY = "nodes"

@@ -1,10 +1,17 @@
 """Damage that appears after a run rules out `pass` for `verify` and for a continuation."""
 
 import errno
+import json
+import shutil
 import subprocess
+from copy import deepcopy
 
 import pytest
 
+from stamphunt.model.layout import split_address
+from stamphunt.model.output_files import OWNER_TOKENS_FILE
+from stamphunt.runtime.run_directory import read_spec
+from stamphunt.targets.owner_blocks import list_owner_addresses
 from tests.independent.audit.test_late_store_changes import start_run
 from tests.independent.audit.test_probe_file_gaps import (
     DATA_FILE_INDEX,
@@ -17,13 +24,14 @@ from tests.support.runs import COMMAND
 
 pytestmark = pytest.mark.slow
 
-FAIL_EXIT_CODE, PENDING_EXIT_CODE = 1, 3
+FAIL_EXIT_CODE, REFUSAL_EXIT_CODE, PENDING_EXIT_CODE = 1, 2, 3
 
 
 class RepairingStore(SmallStore):
     """A client's read repairs every copy of its file. One server's directory can be absent."""
 
     absent_server = None
+    unreadable_blocks = ()  # (path, offset)
 
     def get_copy_size(self, server, name):
         if server == self.absent_server:
@@ -31,6 +39,8 @@ class RepairingStore(SmallStore):
         return super().get_copy_size(server, name)
 
     def read(self, path, offset, length):
+        if (path, offset) in self.unreadable_blocks:
+            raise create_error(errno.EIO, path)
         self.store_bytes(path, 0, self.load_bytes(path, 0, self.sizes[path]))
         return super().read(path, offset, length)
 
@@ -63,3 +73,51 @@ def test_continuation_reports_a_corrupt_copy_of_the_probe_file(tmp_path, block):
         (scenario_path,) = tmp_path.glob("*.toml")
         options = "--continue-from", run.directory, "--output-directory", tmp_path / "second"
         assert_exit_code(run, FAIL_EXIT_CODE, "run", scenario_path, *options)
+
+
+def replace_with_copy(directory):
+    copy = shutil.copytree(directory, directory.with_name("copy"))
+    shutil.rmtree(directory)
+    return copy
+
+
+@pytest.mark.parametrize("is_corrupt", [True, False])
+@pytest.mark.parametrize("is_continued", [False, True], ids=["verify", "continue"])
+def test_findings_of_a_refused_verification_count_once_the_owner_record_is_readable(
+    tmp_path, is_continued, is_corrupt
+):
+    store = RepairingStore()
+    with start_run(tmp_path, store) as run:
+        run.wait_for_verdict("pass")
+        copy = replace_with_copy(run.directory)
+        if is_corrupt:
+            store.corrupt_copy(DATA_FILE_INDEX)
+        layout = read_spec(copy).layout
+        store.unreadable_blocks = [
+            (layout.get_path(layout.file_count), split_address(address)[1] * BLOCK_SIZE)
+            for address in list_owner_addresses(layout)
+        ]
+        assert_exit_code(run, REFUSAL_EXIT_CODE, "verify", copy)
+        assert_exit_code(run, 0, "status", copy)  # the findings may be another directory's writes
+        store.unreadable_blocks = ()
+        (scenario_path,) = tmp_path.glob("*.toml")
+        options = "--continue-from", copy, "--output-directory", tmp_path / "second"
+        command = ("run", scenario_path, *options) if is_continued else ("verify", copy)
+        assert_exit_code(run, FAIL_EXIT_CODE * is_corrupt, *command)
+
+
+def test_copy_that_needs_moved_is_refused_before_a_read_repairs_the_store(tmp_path):
+    store = RepairingStore()
+    with start_run(tmp_path, store) as run:
+        run.wait_for_verdict("pass")
+        copy = replace_with_copy(run.directory)
+        tokens = json.loads((path := copy / OWNER_TOKENS_FILE).read_text())
+        path.write_text(json.dumps(tokens | {"is_released": False}))  # as after `pending`
+        store.corrupt_copy(DATA_FILE_INDEX)
+        copies = deepcopy(store.copies)
+        (scenario_path,) = tmp_path.glob("*.toml")
+        options = "--continue-from", copy, "--output-directory", tmp_path / "second"
+        for command in ("verify", copy), ("run", scenario_path, *options):
+            assert_exit_code(run, REFUSAL_EXIT_CODE, *command)
+        assert store.copies == copies
+        assert_exit_code(run, FAIL_EXIT_CODE, "run", scenario_path, *options, "--moved")
