@@ -74,3 +74,18 @@ async def test_export_and_explain_skip_messages(tmp_path):
     assert results[0] == results[1]
     assert results[0][0].count(b"\n") == 6
     assert len(results[0][1]) == 3
+
+
+@pytest.mark.parametrize("chunk_length", [1, 1000])
+async def test_message_with_a_reference_time_follows_the_begin_of_a_running_write(
+    tmp_path, chunk_length
+):
+    log = ScriptedLog()
+    stamp = log.hosts[0].add_write(5, 0.1, 0.4)
+    log.appends.append(encode_message(MessageType.FAULT_UPDATE, "read", get_reference_time(0.3)))
+    records = log.finish_log(1.0)
+    judge, received = LogJudge(records, tmp_path), []
+    record_messages(judge, received)
+    while judge.ordered.stage.log_position < len(records):
+        await judge.apply_records(chunk_length)
+    assert [item[:2] for item in received] == [("read", [0, stamp])]

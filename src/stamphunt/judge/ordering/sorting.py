@@ -76,6 +76,14 @@ def _is_deferred(event: np.void) -> bool:
 
 
 @subroutine
+def _concerns_all_blocks(event: np.void) -> bool:
+    """Such an event may end operations on any block, or be about what any block held."""
+    if event["kind"] == RecordKind.MESSAGE.value:
+        return bool(event["address"] != 0)  # its reference time
+    return bool(RecordKind.PREFILL_INTENT.value <= event["kind"] <= RecordKind.WRITER_FENCED.value)
+
+
+@subroutine
 def _get_groups(event: np.void) -> range:
     last_address = event["address"] + max(np.int64(event["count"]), 1) - 1
     return range(event["address"] >> _GROUP_SHIFT, (last_address >> _GROUP_SHIFT) + 1)
@@ -113,8 +121,8 @@ def _defer_begins(events: RecordArray, order: Int64Array) -> Int64Array:
                 buckets[bucket] = link_count
                 link_count += 1
             continue
-        if RecordKind.PREFILL_INTENT.value <= event["kind"] <= RecordKind.WRITER_FENCED.value:
-            for waiting in order[flushed_count:rank]:  # it may end operations on any block
+        if _concerns_all_blocks(event):
+            for waiting in order[flushed_count:rank]:
                 if is_waiting[waiting]:
                     result[count], is_waiting[waiting] = waiting, False
                     count += 1
