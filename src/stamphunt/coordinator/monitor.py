@@ -13,7 +13,7 @@ import math
 import secrets
 from collections import OrderedDict
 from collections.abc import Collection
-from typing import NoReturn
+from typing import BinaryIO, NoReturn
 
 from msgspec import Struct
 
@@ -196,21 +196,18 @@ class MachineMonitor:
     async def stop_clients(self) -> None:
         await self._call_agents(protocol.STOP_CLIENTS, None)
 
-    async def collect_injections(self) -> bytes:
-        async def read_machine(index: int) -> bytes:
-            data = b""
+    async def copy_injections(self, stream: BinaryIO) -> None:
+        """Write the injection logs of the reachable machines. They can exceed the memory."""
+        for index in [index for index in self._machine_indexes if index not in self.errors]:
+            offset = 0
             with contextlib.suppress(RpcError):
                 while chunk := await self._context.network.call(
                     ProcessKind.AGENT.get_name(index),
                     protocol.READ_INJECTIONS,
-                    len(data),
+                    offset,
                     _INJECTION_TIMEOUT_SECONDS,
                 ):
-                    data += chunk
-            return data
-
-        reachable = [index for index in self._machine_indexes if index not in self.errors]
-        return b"".join(await asyncio.gather(*map(read_machine, reachable)))
+                    offset += stream.write(chunk)
 
     def _check_configuration(self) -> None:
         for index, report in self._reports.items():

@@ -44,7 +44,7 @@ from stamphunt.model.output_files import (
 from stamphunt.model.stored_json import read_json
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.model.verdict import ARCHIVE_HAS_GAPS, ARCHIVE_PENDING, Verdict
-from stamphunt.runtime.disk import replace_file
+from stamphunt.runtime.disk import open_replacement, replace_file
 from stamphunt.runtime.run_directory import has_final_verdict, read_verdict
 from stamphunt.targets.registry import load_adapter
 
@@ -170,19 +170,22 @@ class Publisher:
             self._files.write_verdict(verdict)
 
     async def _write_run_files(self) -> None:
-        contents: dict[str, bytes] = {}
+        directory, replay = self._files.directory, None
         sequence_ids = {e.sequence_id for item in self._ledger.findings for e in item.faults}
         try:
             replay = await self._components.injector.format_replay(sequence_ids)
-            contents[REPLAY_FILE] = replay.encode()
             await self._components.timeline.complete_archive()
         except OSError as error:
             self._machine.warnings.append(f"{FAULTS_FILE} is incomplete: {error}")
+        if replay is not None:
+            with contextlib.suppress(OSError):  # the verdict needs neither file
+                replace_file(directory / REPLAY_FILE, replay.encode())
         if load_adapter(self._spec.scenario.target.adapter).logs_injections:
-            contents[INJECTIONS_FILE] = await self._components.monitor.collect_injections()
-        for name, data in contents.items():
-            with contextlib.suppress(OSError):  # the verdict does not need them
-                replace_file(self._files.directory / name, data)
+            with (
+                contextlib.suppress(OSError),
+                open_replacement(directory / INJECTIONS_FILE) as stream,
+            ):
+                await self._components.monitor.copy_injections(stream)
 
     async def _write_new_findings(self) -> None:
         await self._recorded.restore_ledger()

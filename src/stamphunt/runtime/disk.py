@@ -18,11 +18,12 @@ import os
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, closing, nullcontext, suppress
+from contextlib import AbstractContextManager, closing, contextmanager, nullcontext, suppress
 from functools import cached_property
 from pathlib import Path
+from typing import BinaryIO
 
 from stamphunt.runtime.libc import call_libc
 from stamphunt.runtime.undo_data import DataUndoLog, find_data
@@ -275,9 +276,16 @@ def run_syncs(syncs: Iterable[Callable[[], None]]) -> None:
 
 def replace_file(path: Path, data: bytes, durable: bool = True) -> None:
     """Replace the content of `path` atomically."""
+    with open_replacement(path, durable) as stream:
+        stream.write(data)
+
+
+@contextmanager
+def open_replacement(path: Path, durable: bool = True) -> Iterator[BinaryIO]:
+    """Yield a stream whose content replaces that of `path` atomically at the end."""
     temporary_path = path.with_name(f".{path.name}.{os.getpid()}.tmp")
     with temporary_path.open("wb") as stream:
-        stream.write(data)
+        yield stream
         if durable:
             stream.flush()
             os.fsync(stream.fileno())
