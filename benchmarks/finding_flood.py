@@ -30,12 +30,15 @@ SCENARIO = {
     "checker": {"region_size": "1MiB"},
     "contract": {"heal_window": "12s"},
     "target": {"server_count": 3, "bugs": {"stale_replica": 1.0}, "bug_window": "8s"},
-    # A block that is overwritten before its replicas are read may have been lost for that long.
-    # After two overlapping writes, a stale read cannot be told from the loss of one of them.
     "waivers": [
         {"kind": kind, "reason": "BUG-1", **limits}
+        # A block that is overwritten before its replicas are read may have been lost.
         for kind in ("stale_read", "lost_write")
-        for limits in ({"max_staleness": "10s"}, {"pattern": "The two writes overlapped"})
+        for limits in (
+            {"max_staleness": "10s"},
+            {"pattern": "The two writes overlapped"},  # a stale read gives them the wrong order
+            {"source": "read_back", "fault_location": "read_path"},  # of the closing probes
+        )
     ],
     "workload": {
         "client_count": 8,

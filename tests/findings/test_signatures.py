@@ -98,8 +98,8 @@ def test_fault_that_hit_the_replica_before_the_damage_is_blamed(
 @pytest.mark.parametrize(
     ("sides", "wrong_servers", "expected"),
     [
-        ([[0], [1, 2, 3, 4]], [1], [0]),
-        ([[0], [1, 2, 3, 4]], [1, 2], [0, 1, 2]),  # only the isolated server has the write
+        ([[0], [1, 2, 3, 4]], [1], [0, 1, 2]),  # server-0 may be the primary
+        ([[0, 3], [4]], [0], []),
         ([[3], [0, 1, 2, 4]], [1], []),
         ([[3], [0, 1, 2, 4]], [0, 1, 2], []),
         ([["client-0"], [0, 1, 2]], [1], [0, 1, 2]),
@@ -110,5 +110,6 @@ def test_partition_counts_only_for_the_servers_that_it_cut_off(sides, wrong_serv
     spec = structs.replace(create_spec([]), server_names=[f"server-{n}" for n in range(5)])
     names = tuple(tuple(n if isinstance(n, str) else f"server-{n}" for n in side) for side in sides)
     events = [structs.replace(create_event(n, 1, 2, "partition"), sides=names) for n in range(3)]
+    events = [e for e in events if any(e.node in side for side in names)]
     finding = create_finding(0, wrong_servers, events)
     assert [e.index for e in events if is_server_cut_off(spec, e, finding)] == expected

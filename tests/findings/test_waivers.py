@@ -8,6 +8,7 @@ from msgspec import structs
 
 from stamphunt.audit.files.inspection import ScriptInspection
 from stamphunt.audit.files.reporter import FileReporter
+from stamphunt.findings.classification import refine_finding
 from stamphunt.findings.ledger import FindingLedger
 from stamphunt.findings.verdict import decide_verdict
 from stamphunt.judge.files.entries import (
@@ -20,6 +21,7 @@ from stamphunt.judge.files.entries import (
 )
 from stamphunt.judge.files.identity import ScriptId
 from stamphunt.judge.files.observations import NO_FAULTS, judge_observations
+from stamphunt.model.content import make_stamp
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.evidence import AuditEvidence, HistoryEvidence, RunEvidence
 from stamphunt.model.fault_event import FaultEvent
@@ -28,6 +30,7 @@ from stamphunt.model.health import ReplicaSetHealth
 from stamphunt.model.scenario import Waiver
 from stamphunt.model.scenario_file import convert_scenario
 from stamphunt.model.scripted_files import ScriptEvidence, StepRecord
+from stamphunt.model.timing import OperationTiming
 from stamphunt.targets.registry import load_adapter
 from tests.support.finding_notes import decode_counted_finding
 from tests.support.namespaces import REPOSITORY
@@ -210,6 +213,57 @@ def test_pattern_must_match_the_summary_and_the_steps(pattern, expected):
     script = ScriptEvidence(offset=0, length=1, synced_step=1, steps=[step])
     finding = create_finding(0, "power_loss", None)
     ledger.add_finding(structs.replace(finding, summary="A stat found 1 byte", script=script))
+    assert get_outcome(ledger) == expected
+
+
+@pytest.mark.parametrize(("outcome", "expected"), [("unknown", "pass"), ("acknowledged", "fail")])
+def test_later_unknown_write_does_not_hide_the_fault_of_the_missed_one(outcome, expected):
+    finding = create_finding(0, "power_loss", healed_position=60)
+    finding.expected_stamps.append(Stamp(2, 2))
+    finding.operations.append(
+        Operation(type="write", writer=2, sequence=2, begin=70, outcome=outcome)
+    )
+    ledger = FindingLedger(SPEC.layout, WAIVERS)
+    ledger.add_finding(finding)
+    assert get_outcome(ledger) == expected
+
+
+@pytest.mark.parametrize(("read_begin", "expected"), [(3, "inconclusive"), (9, "fail")])
+def test_staleness_limit_applies_to_the_read_that_ordered_two_writes(read_begin, expected):
+    """The replicas hold the write 2:2. Either a read of 2:1 was stale, or that write is lost."""
+    timing = OperationTiming(
+        clock_id="", issued_at=0, causal_begin=0, begin_epoch=0, issued_unix_seconds=0
+    )
+    write = Operation(
+        type="write",
+        writer=2,
+        sequence=1,
+        begin=0,
+        end=10**9,
+        outcome="acknowledged",
+        timing=timing,
+    )
+    read = Operation(
+        type="read",
+        writer=3,
+        sequence=1,
+        begin=read_begin * 10**9,
+        outcome="returned",
+        returned=Stamp(2, 1),
+    )
+    finding = structs.replace(
+        create_finding(0, "kill", None),
+        source="audit",
+        content=make_stamp(2, 2),
+        position=10**11,
+        operations=[write, structs.replace(write, sequence=2), read],
+    )
+    refine_finding(finding)
+    kinds = FindingKind.STALE_READ, LOST
+    ledger = FindingLedger(
+        SPEC.layout, [Waiver(kind=kind, reason="known", max_staleness=5) for kind in kinds]
+    )
+    ledger.add_finding(finding)
     assert get_outcome(ledger) == expected
 
 

@@ -24,7 +24,7 @@ def is_server_cut_off(spec: RunSpec, event: FaultEvent, finding: Finding) -> boo
     """Return False if `event` is of a link fault that only took other servers away from its own.
 
     A link fault has an event for every server of its sides. One that still reached all clients, the
-    metadata service and either all replicas or a majority with a correct one was not cut off.
+    metadata service and all replicas of the finding's data was not cut off.
     """
     if not event.sides or not finding.replicas or event.role != "server":
         return True
@@ -32,10 +32,7 @@ def is_server_cut_off(spec: RunSpec, event: FaultEvent, finding: Finding) -> boo
     aliases |= {name: name for name in spec.server_names}
     sides = [{aliases.get(name) for name in side} for side in event.sides]
     lost = {name for side in sides if event.node not in side for name in side}
-    reached = [item for item in finding.replicas if item.server not in lost]
-    if None in lost or 2 * len(reached) <= len(finding.replicas):
-        return True
-    return len(reached) < len(finding.replicas) and all(i.state != "correct" for i in reached)
+    return None in lost or any(item.server in lost for item in finding.replicas)
 
 
 def list_possible_causes(finding: Finding) -> list[FaultEvent]:
@@ -98,11 +95,19 @@ def _was_in_effect(event: FaultEvent, finding: Finding) -> bool:
     if finding.kind in FILE_KINDS and finding.source == "read":
         position = finding.position
     else:
-        stamps = {*finding.expected_stamps, Stamp(*split_stamp(finding.content))}
-        begins = (
-            item.begin
-            for item in finding.operations
-            if item.type == "write" and Stamp(item.writer, item.sequence) in stamps
-        )
-        position = max(begins, default=0)
+        position = _get_last_write_begin(finding)
     return event.healed_position is None or position <= event.healed_position
+
+
+def _get_last_write_begin(finding: Finding) -> int:
+    """Older content is wrong because of an acknowledged write, whatever timed out after that."""
+    found = Stamp(*split_stamp(finding.content))
+    writes = {
+        Stamp(item.writer, item.sequence): item
+        for item in finding.operations
+        if item.type == "write"
+    }
+    expected = [writes[stamp] for stamp in finding.expected_stamps if stamp in writes]
+    if finding.content >= 0 and found not in finding.expected_stamps:
+        expected = [item for item in expected if item.outcome == "acknowledged"] or expected
+    return max((item.begin for item in (*expected, writes.get(found)) if item), default=0)

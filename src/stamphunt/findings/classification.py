@@ -130,8 +130,13 @@ def refine_finding(finding: Finding) -> None:
         )
     elif kind in _OLDER_CONTENT_KINDS and (explanation := _explain_order_by_reads(finding)):
         finding.fault_location = "unknown"
-        if kind == FindingKind.LOST_WRITE:
+        is_unanimous = finding.may_be_lost and len(_list_wrong_servers(finding)) == len(
+            finding.replicas
+        )
+        if kind == FindingKind.LOST_WRITE or is_unanimous:
             finding.kind, finding.may_be_lost = FindingKind.STALE_READ, True
+        if finding.kind == FindingKind.STALE_READ and finding.may_be_lost:
+            finding.ordering_staleness_seconds = _compute_ordering_staleness(finding)
     elif finding.may_be_lost:
         explanation = " The replicas do not show whether the newer content was stored."
     elif kind == FindingKind.REFUSED_WRITE_APPLIED:
@@ -252,6 +257,15 @@ def _explain_order_by_reads(finding: Finding) -> str:
     return ""
 
 
+def _compute_ordering_staleness(finding: Finding) -> float | None:
+    """Count from the found write's acknowledgement to the last read of an expected content."""
+    write = _find_write(finding.operations, finding.content)
+    begins = [item.begin for item in finding.operations if item.returned in finding.expected_stamps]
+    if not (write and write.timing and write.outcome == "acknowledged" and write.end and begins):
+        return None
+    return max(max(begins) - write.end, 0) / 1e9
+
+
 def _prove_read_before_write(finding: Finding) -> OrderProof | None:
     """Return a proof that the violating read ended before the write that it returned began."""
     read = next(filter(finding.is_violating_read, finding.operations), None)
@@ -284,7 +298,7 @@ def _explain_clock_assumption(finding: Finding) -> str:
 
 
 def _is_ordered_by_reads(finding: Finding) -> bool:
-    """Return whether no acknowledged write began after the write of the found stamp had ended."""
+    """Return whether a write overlapped that of the found stamp, and none provably replaced it."""
     write = _find_write(finding.operations, finding.content)
     if write is None:
         return False
@@ -292,12 +306,12 @@ def _is_ordered_by_reads(finding: Finding) -> bool:
     end = min((position for position in ends if position is not None), default=math.inf)
     read = next(filter(finding.is_violating_read, finding.operations), None)
     observed_at = read.begin if read else finding.position  # a later write has replaced nothing yet
-    begins = [
-        item.begin
-        for item in finding.operations
-        if item is not write and item.outcome == "acknowledged" and (item.end or 0) < observed_at
-    ]
-    return bool(begins) and max(begins) < end
+    others = [item for item in finding.operations if item.type == "write" and item is not write]
+    is_replaced = any(
+        item.outcome == "acknowledged" and item.begin >= end and (item.end or 0) < observed_at
+        for item in others
+    )
+    return not is_replaced and any(item.begin < end for item in others)
 
 
 def _explain_refused_request(finding: Finding) -> str:

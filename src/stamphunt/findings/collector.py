@@ -17,10 +17,10 @@ from stamphunt.findings.attribution import is_server_cut_off
 from stamphunt.findings.batch import FindingBatch
 from stamphunt.findings.content_changes import ContentChangeFilter
 from stamphunt.findings.inherited_damage import (
+    ComparableDamage,
     InheritedDamage,
     RemainingDamage,
     ScriptDamage,
-    list_comparable_damage,
 )
 from stamphunt.findings.ledger import FindingLedger
 from stamphunt.findings.notes import (
@@ -35,22 +35,21 @@ from stamphunt.journal.client import JournalClient
 from stamphunt.judge.client import HistoryClient
 from stamphunt.judge.protocol import EventBatch, EventRequest
 from stamphunt.judge.results import ContentChange, Note, Violation
+from stamphunt.metadata.chunked_value import ChunkedValue
 from stamphunt.metadata.stored_value import StoredValue
 from stamphunt.model.findings import Finding
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import replace_file
 
 _POLL_SECONDS = 5.0
-_CONCURRENT_BATCHES = 4
+_CONCURRENT_BATCHES = 8
 _MAX_BATCH_VIOLATIONS = 4096
 _MAX_BATCH_BYTES = 16 << 20  # a scanner keeps as many invalid bytes per scan
 _TEMPLATES_PER_STEP = 128
 _VERIFIED_SECONDS_KEY = "audit/verified_seconds"
 _REMAINING_DAMAGE_KEY = "findings/remaining_damage"
 _SCRIPT_DAMAGE_KEY = "findings/script_damage"
-# More could exceed a request of etcd.
-_MAX_SCRIPT_DIGEST_COUNT = 100_000
-_MAX_REMAINING_BLOCK_COUNT = 20_000
+_MAX_SCRIPT_DIGEST_COUNT = 100_000  # more could exceed a request of etcd
 
 
 class FindingCollector:
@@ -84,7 +83,7 @@ class FindingCollector:
         self._stored_verified_seconds = StoredValue(context.metadata, _VERIFIED_SECONDS_KEY, float)
         # Only in `verify`: see `Finding.verified_seconds`.
         self._verified_seconds: float | None = None
-        self._stored_remaining = StoredValue(
+        self._stored_remaining = ChunkedValue(
             context.metadata, _REMAINING_DAMAGE_KEY, RemainingDamage
         )
         self._stored_script_damage = StoredValue(context.metadata, _SCRIPT_DAMAGE_KEY, ScriptDamage)
@@ -92,6 +91,7 @@ class FindingCollector:
         self._inherited_damage = InheritedDamage(
             context.spec.scenario.waivers, context.spec.continuation_index
         )
+        self._comparable_damage = ComparableDamage(self._layout)  # only with an action waiver
         self._repaired_addresses: set[int] = set()  # not reported since `begin_last_comparison`
         self.ledger = FindingLedger(
             self._layout, context.spec.scenario.waivers, context.spec.continuation_index
@@ -153,21 +153,21 @@ class FindingCollector:
                 return
             rows = concatenate_tables(self._verified_tables).iterate_rows()
             remaining = self._inherited_damage.compute_remaining(rows)
-            if len(remaining.contents_by_address) > _MAX_REMAINING_BLOCK_COUNT:
-                return
             await self._stored_remaining.save_value(remaining)
         await self._stored_verified_seconds.save_value(begin_seconds)
 
     def begin_last_comparison(self) -> None:
         """Call it before a run compares all replicas again."""
         if self._has_action_waiver and self._spec.contract.compare_replicas:
-            self._repaired_addresses = list_comparable_damage(self._layout, self.ledger.findings)
+            self._repaired_addresses = self._comparable_damage.list_addresses(
+                self.ledger.get_groups()
+            )
 
     async def record_repairs(self) -> None:
         """End the waivers of the blocks that the complete last comparison has found correct."""
         if not self._repaired_addresses or self.ledger.count != self.ledger.waived_count:
             return
-        comparable = list_comparable_damage(self._layout, self.ledger.findings)
+        comparable = self._comparable_damage.list_addresses(self.ledger.get_groups())
         remaining, index = await self._stored_remaining.load_value(), self._spec.continuation_index
         remaining.repair_indexes |= dict.fromkeys(self._repaired_addresses & comparable, index)
         await self._stored_remaining.save_value(remaining)
@@ -274,17 +274,27 @@ class FindingCollector:
         return sorted(violations, key=lambda item: item.position)
 
     async def _handle_violations(self, shard: int, violations: list[Violation]) -> None:
+        """Investigate batches concurrently, and commit them in the order of their positions."""
         size = min(_MAX_BATCH_VIOLATIONS, _MAX_BATCH_BYTES // self._layout.block_size)
-        for start in range(0, len(violations), size):
+
+        async def handle_batch(start: int, previous: asyncio.Task[None] | None) -> None:
             end = min(start + size, len(violations))
             async with self._slots:
                 batch = await self._investigate(violations[start:end])
-                notes = await self._create_notes(batch, await self._create_table(batch))
+                table = await self._create_table(batch)
+                if previous:
+                    await previous
+                notes = await self._create_notes(batch, table)
             notes = notes or [(shard, FindingNote(table=concatenate_tables([])))]
             last_position = violations[end - 1].position
             is_whole = end == len(violations) or violations[end].position > last_position
             notes[-1][1].handled_position = last_position + is_whole
             await asyncio.gather(*itertools.starmap(self._commit_note, notes))
+
+        async with asyncio.TaskGroup() as group:
+            task = None
+            for start in range(0, len(violations), size):
+                task = group.create_task(handle_batch(start, task))
 
     async def _create_table(self, batch: FindingBatch) -> FindingTable:
         facts = []
@@ -373,6 +383,7 @@ class FindingCollector:
             self._verified_tables.append(note.table)
         elif self._has_action_waiver:
             self._inherited_damage.add_script_rows(note.table)
+            self._comparable_damage.add_table(note.table)
 
     def _apply_note(self, shard: int, note: FindingNote) -> None:
         self._add_note(note)

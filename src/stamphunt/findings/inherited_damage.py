@@ -15,7 +15,7 @@ from stamphunt.findings.pair_set import PairSet
 from stamphunt.findings.table import FindingFacts, FindingRow, FindingTable
 from stamphunt.model.arrays import BoolArray
 from stamphunt.model.content import ZEROS, split_stamp
-from stamphunt.model.findings import FILE_KINDS, Finding, FindingKind, Stamp
+from stamphunt.model.findings import FILE_KINDS, FindingGroup, FindingKind, Stamp
 from stamphunt.model.layout import Layout, make_address
 from stamphunt.model.scenario import Waiver
 from stamphunt.targets.control_protocol import ROUTE_PROBE_STAMP
@@ -237,15 +237,28 @@ class InheritedDamage:
                 remaining.addresses_by_server.setdefault(server, set()).add(address)
 
 
-def list_comparable_damage(layout: Layout, findings: list[Finding]) -> set[int]:
-    """Return the damaged blocks that a comparison of all replicas reports, unless repaired."""
-    findings = [finding for finding in findings if finding.script is None]
-    if any(finding.kind in _MASKING_KINDS for finding in findings):
-        return set()
-    end = make_address(layout.file_count, 0)  # the probe file has its own audit
-    return {item.address for item in findings if item.address < end}.difference(
-        item.address for item in findings if not item.list_wrong_servers()
-    )
+class ComparableDamage:
+    """The damaged blocks that a comparison of all replicas reports, unless they are repaired."""
+
+    def __init__(self, layout: Layout) -> None:
+        self._end_address = make_address(layout.file_count, 0)  # the probe file has its own audit
+        self._stored_addresses = [np.zeros(0, np.int64)]
+        self._other_addresses = [np.zeros(0, np.int64)]  # with a finding that names no replica
+        self._kinds: set[FindingKind] = set()
+
+    def add_table(self, table: FindingTable) -> None:
+        for is_stored, rows in table.group_rows(lambda item: bool(item.servers)).items():
+            parts = self._stored_addresses if is_stored else self._other_addresses
+            parts.append(table.addresses[rows])
+        self._kinds.update(item.kind for item in table.facts if item.script is None)
+
+    def list_addresses(self, groups: Iterable[FindingGroup]) -> set[int]:
+        """`groups` are the ledger's, which lack the findings that a `late_heal` has replaced."""
+        if self._kinds.intersection(_MASKING_KINDS, (group.kind for group in groups)):
+            return set()
+        stored, other = map(np.concatenate, (self._stored_addresses, self._other_addresses))
+        addresses = np.setdiff1d(stored, other)
+        return set(addresses[addresses < self._end_address].tolist())
 
 
 def _describe_audited_damage(facts: FindingFacts) -> _AuditedDamage | None:

@@ -58,6 +58,7 @@ class FindingFacts(Struct, frozen=True, array_like=True):
     continuation_index: int | None = None
     sequence_event_ids: tuple[str, ...] = ()  # of `list_last_sequence`
     script: ScriptFacts | None = None
+    ordering_staleness_seconds: float | None = None
 
     @property
     def kind(self) -> FindingKind:
@@ -183,6 +184,7 @@ def extract_facts(finding: Finding) -> FindingFacts:
         continuation_index=finding.continuation_index,
         sequence_event_ids=tuple(event.id for event in events),
         script=_extract_script_facts(finding),
+        ordering_staleness_seconds=finding.ordering_staleness_seconds,
     )
 
 

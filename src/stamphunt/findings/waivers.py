@@ -76,6 +76,13 @@ def _check_limits(waiver: Waiver, facts: FindingFacts) -> Iterator[bool | None]:
         is_match = bool(facts.text and re.search(waiver.pattern, facts.text))
         yield is_match or (False if facts.is_text_complete else None)
     if waiver.max_staleness is not None:
+        staleness = facts.ordering_staleness_seconds
+        if (
+            waiver.kind == facts.kind
+            and staleness is not None
+            and staleness <= waiver.max_staleness
+        ):
+            return  # `other_kinds` has the alternative, which is a loss
         staleness = facts.staleness_seconds
         yield facts.source == "read" and (
             None if staleness is None else staleness <= waiver.max_staleness

@@ -37,6 +37,8 @@ class EventLog(FailureGuard):
         """`files` is a result of `write_files`."""
         self._store = store
         self._files = list(files[:-1])
+        # The lookups for a batch of findings all search the same file.
+        self._last_read: tuple[RangeFile, list[Event]] | None = None
         self._tail = self._read_file(files[-1]) if files else []
         self._tail_bytes = sum(map(_estimate_size, self._tail))
         self.end_position = files[-1].end if files else 0  # after the last event
@@ -55,7 +57,11 @@ class EventLog(FailureGuard):
     def read_batch(self, position: int) -> list[Event]:
         """Return some of the events from `position` on, and none only if there is none."""
         index = bisect.bisect_right(self._files, position, key=attrgetter("end"))
-        events = self._read_file(self._files[index]) if index < len(self._files) else self._tail
+        events = self._tail
+        if index < len(self._files):
+            if self._last_read is None or self._last_read[0] != self._files[index]:
+                self._last_read = self._files[index], self._read_file(self._files[index])
+            events = self._last_read[1]
         return events[bisect.bisect_left(events, position, key=attrgetter("position")) :]
 
     def iterate_batches(self) -> Iterator[list[Event]]:

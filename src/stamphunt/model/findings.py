@@ -143,6 +143,8 @@ class Finding(Struct, kw_only=True):
     may_be_lost: bool = False  # no replica was seen to hold the newer content, but one may
     # Of a client's read of old content: for how long it had been replaced when the read began.
     staleness_seconds: float | None = None
+    # If only earlier reads say that the stored content is old: how stale they were if it is not.
+    ordering_staleness_seconds: float | None = None
     served_by: str | None = None  # the server that answered the read, where the store tells
     request: ClientRequest | None = None  # None for a finding of the replica audit
     found_size: int | None = None  # of `wrong_size`: the file's size in bytes, if it is known

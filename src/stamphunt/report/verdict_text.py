@@ -85,6 +85,10 @@ def summarize_reasons(verdict: Verdict) -> list[str]:
     for (kind, waiver), groups in by_kind.items():
         servers = list(dict.fromkeys(server for group in groups for server in group.servers))
         text = f"{sum(group.count for group in groups):,} {kind}"
+        stored_count = sum(group.count for group in groups if group.servers)
+        text += (
+            f", {stored_count:,} of them" if servers and not all(g.servers for g in groups) else ""
+        )
         text += f" on {join_limited(servers, 4)}" if servers else ""
         if waiver is None:
             failures.append(text)

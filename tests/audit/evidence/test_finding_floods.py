@@ -4,15 +4,21 @@ import asyncio
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 from stamphunt.audit.scanner import scan
 from stamphunt.audit.worker.observation import Observation
 from stamphunt.findings import sample
 from stamphunt.findings.ledger import FindingLedger
+from stamphunt.judge.protocol import OperationQuery
+from stamphunt.metadata import chunked_value
+from stamphunt.model.content import make_stamp
 from stamphunt.model.findings import FindingKind
 from stamphunt.model.records import RecordKind
 from stamphunt.model.scenario import Waiver
 from stamphunt.transport.network import Network
+from tests.findings.test_ledger import make_finding
+from tests.independent.waivers.test_waivers_with_partial_evidence import KILL, create_collector
 from tests.support.audit import start_cluster
 from tests.support.finding_notes import read_journaled_table
 
@@ -45,6 +51,21 @@ async def write_overlapping(cluster, address):
     for stamp in stamps:
         await cluster.append_record(RecordKind.WRITE_ACKNOWLEDGED, address, stamp)
     return stamps
+
+
+async def observe_block(cluster, content):
+    """All three replicas hold `content` in block 7."""
+    judges, generation = (
+        cluster.auditor._environment.judges,
+        await cluster.history.wait_for_judges(),
+    )
+    history = await judges.get_history(np.array([7]), generation, generation)
+    return Observation([np.array([content])] * 3, [{}, {}, {}], history, generation)
+
+
+async def report_stored(cluster, observation):
+    reporter, is_wrong = cluster.auditor._environment.reporter, np.ones((3, 1), np.bool_)
+    await reporter.report_replicas((0, 1, 2), observation, is_wrong)
 
 
 async def test_audit_classifies_and_attributes_each_block_beyond_the_sample(tmp_path, small_sample):
@@ -99,19 +120,45 @@ async def test_write_after_the_observation_does_not_prove_a_loss(tmp_path, is_re
         await cluster.record_read(7, first)
         if is_replaced:
             await cluster.write(7, servers=[])
-        environment, generation = (
-            cluster.auditor._environment,
-            await cluster.history.wait_for_judges(),
-        )
-        history = await environment.judges.get_history(np.array([7]), generation, generation)
-        observation = Observation([np.array([stored])] * 3, [{}, {}, {}], history, generation)
+        observation = await observe_block(cluster, stored)
         await cluster.write(7)
         await cluster.history.wait_for_judges()
-        await environment.reporter.report_replicas(
-            (0, 1, 2), observation, np.ones((3, 1), np.bool_)
-        )
+        await report_stored(cluster, observation)
     (finding,) = cluster.ledger.findings
     assert (finding.kind, finding.fault_location) == expected
+
+
+async def test_staleness_counts_from_the_first_write_that_replaced_the_content(tmp_path):
+    async with start_cluster(tmp_path) as cluster:
+        old, first = await cluster.write(7), await cluster.write(7)
+        stamps = [await cluster.write(7) for _ in range(40)]
+        (position, *_) = await cluster.history.wait_for_judges()
+        await cluster.write(7)
+        await cluster.history.wait_for_judges()
+        query = OperationQuery(7, old, stamps[-1:], position)
+        (operations,) = (await cluster.history.get_decisive_operations([query])).operation_lists
+    found = [make_stamp(item.writer, item.sequence) for item in operations]
+    assert found == [old, first, stamps[-1]]
+
+
+@pytest.mark.parametrize("is_repaired", [False, True])
+async def test_repair_ends_the_waiver_of_a_block_beyond_the_sample(
+    tmp_path, small_sample, monkeypatch, is_repaired
+):
+    monkeypatch.setattr(chunked_value, "_CHUNK_BYTES", 16)
+    async with start_cluster(tmp_path) as cluster:
+        run = create_collector(cluster, 0)
+        findings = [
+            structs.replace(make_finding(n, server=KILL.node), faults=[KILL]) for n in range(40)
+        ]
+        await run.report(findings)
+        run.begin_last_comparison()
+        await run.report([] if is_repaired else findings)
+        await run.record_repairs()
+        continuation = create_collector(cluster, 1)
+        await continuation.report([make_finding(39, server=KILL.node)])
+    assert 39 not in [item.address for item in run.ledger.findings]
+    assert continuation.ledger.has_final_failure() == is_repaired
 
 
 async def test_sample_gets_the_bytes_that_a_large_scan_has_dropped(tmp_path, monkeypatch):

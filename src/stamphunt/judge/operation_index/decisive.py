@@ -19,7 +19,7 @@ from stamphunt.model.records import RecordKind
 
 # Of one block, from the write of the found content on. The deciding operations are the first ones.
 _MAX_PAGES_PER_BLOCK = 256
-_QUERIES_PER_STEP = 64
+_QUERIES_PER_STEP = 512  # the judge applies a slice of the log between two steps
 
 
 async def find_decisive_operations(
