@@ -79,6 +79,12 @@ def create_gluster_spec(**workload_keys):
     return create_target_spec(options.pop("adapter"), options, prefill_fraction=0, **workload_keys)
 
 
+def remove_copy(copy):
+    gfid = str(uuid.UUID(bytes=os.getxattr(copy, "trusted.gfid")))
+    (copy.parents[1] / ".glusterfs" / gfid[:2] / gfid[2:4] / gfid).unlink()
+    copy.unlink()
+
+
 @pytest.mark.slow
 async def test_3000_files_are_located_also_with_dead_bricks(request, tmp_path):
     if not enter_store(request, "gluster"):
@@ -134,11 +140,30 @@ async def test_placement_query_does_not_heal_a_lost_copy(request, tmp_path, opti
             for item in locations
         ]
         for copy in copies:
-            gfid = str(uuid.UUID(bytes=os.getxattr(copy, "trusted.gfid")))
-            (copy.parents[1] / ".glusterfs" / gfid[:2] / gfid[2:4] / gfid).unlink()
-            copy.unlink()
+            remove_copy(copy)
         await asyncio.sleep(2)  # the kernel keeps an entry for 1 s, and then repeats the lookup
         assert await target.locate_extents(extents) == locations
+        assert not any(copy.exists() for copy in copies)
+
+
+@pytest.mark.slow
+async def test_holes_cost_no_request_and_hide_no_last_copy(request, tmp_path, monkeypatch):
+    if not enter_store(request, "gluster", **SHARDED):
+        return
+    async with start_harness(create_gluster_spec(file_size=4 << 30), tmp_path) as harness:
+        target = harness.client_targets[0]
+        await target.create_files()
+        session, shard_blocks = await target.open_session(0, 1), await target.get_extent_blocks()
+        await run_requests(session, (500 * shard_blocks, b"x" * BLOCK_SIZE))
+        (location,) = await target.locate_extents([ExtentId(0, 500)])
+        copies = [Path(brick.partition(":")[2], location.key) for brick in location.servers[:2]]
+        for copy in copies:
+            remove_copy(copy)
+        requests, getxattr = [], os.getxattr
+        monkeypatch.setattr(os, "getxattr", lambda *call: requests.append(call) or getxattr(*call))
+        locations = await target.locate_extents([ExtentId(0, index) for index in range(1, 1001)])
+        assert locations == [HOLE_EXTENT] * 499 + [location] + [HOLE_EXTENT] * 500
+        assert len(requests) < 100
         assert not any(copy.exists() for copy in copies)
 
 

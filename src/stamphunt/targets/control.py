@@ -217,6 +217,12 @@ def serve_replica_probe(context: NodeContext, target: Target) -> None:
         assert isinstance(target, ExtentTarget)
         return await run_in_thread(lambda: target.inspect_copies(*request))
 
+    async def list_extent_indexes(
+        request: tuple[str, protocol.ExtentRanges],
+    ) -> protocol.ExtentIndexes:
+        assert isinstance(target, ExtentTarget)
+        return await run_in_thread(lambda: target.list_extent_indexes(*request))
+
     async def scan_copies(scan: ProbeFileScan) -> ProbeFileScanResult:
         if isinstance(target, ExtentTarget):
             await target.server_registry.load_indexes([scan.server_index])
@@ -226,6 +232,7 @@ def serve_replica_probe(context: NodeContext, target: Target) -> None:
         )
 
     _register_handler(context, protocol.INSPECT_COPIES, inspect_copies)
+    _register_handler(context, protocol.LIST_EXTENT_INDEXES, list_extent_indexes)
     _register_handler(context, protocol.SCAN_PROBE_FILE, scan_copies)
     _register_handler(context, protocol.READ_REPLICA, read_replica)
     _register_handler(context, protocol.READ_EXTENT_SIZE, read_extent_size)

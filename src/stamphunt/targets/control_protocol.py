@@ -18,6 +18,9 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
+ExtentRanges = dict[str, tuple[int, int]]  # the first and the last extent index, by file ID
+ExtentIndexes = dict[str, list[int]]  # by file ID
+
 PROBE_WRITER = WRITER_LIMIT - 1
 # All route probes write equal bytes, so a concurrent or late one cannot explain any other content.
 ROUTE_PROBE_STAMP = make_stamp(PROBE_WRITER, 0)
@@ -131,6 +134,10 @@ SCAN_PROBE_FILE: Method[ProbeFileScan, Reply[ProbeFileScanResult]] = _declare_me
 # Served by `scanner-N`: `ExtentTarget.inspect_copies` for (server name, paths).
 INSPECT_COPIES: Method[tuple[str, list[str]], Reply[list[CopyStatus | None]]] = _declare_method(
     "inspect_copies", tuple[str, list[str]], list[CopyStatus | None]
+)
+# Served by `scanner-N`: `ExtentTarget.list_extent_indexes` for (server name, ranges).
+LIST_EXTENT_INDEXES: Method[tuple[str, ExtentRanges], Reply[ExtentIndexes]] = _declare_method(
+    "list_extent_indexes", tuple[str, ExtentRanges], ExtentIndexes
 )
 # Served by `scanner-N`: `ExtentTarget.read_extent_size` for (server name, path).
 READ_EXTENT_SIZE: Method[tuple[str, str], Reply[int]] = _declare_method(

@@ -8,7 +8,7 @@ from typing import NamedTuple, Protocol, cast, runtime_checkable
 from stamphunt.model.placement import ExtentId, ExtentLocation, ExtentState, Placement
 from stamphunt.model.scripted_files import FileLocation
 from stamphunt.model.stored_attributes import StoredAttributes
-from stamphunt.targets.control_protocol import CopyStatus
+from stamphunt.targets.control_protocol import CopyStatus, ExtentIndexes, ExtentRanges
 from stamphunt.targets.protocol import (
     CachedReplicaReader,
     ReplicaFile,
@@ -167,6 +167,10 @@ class ExtentTarget(Target):
     def inspect_copies(self, server_name: str, paths: Sequence[str]) -> list[CopyStatus | None]:
         """Return what the server stores under each path, or None. Runs on it."""
         return [None] * len(paths)
+
+    def list_extent_indexes(self, server_name: str, ranges: ExtentRanges) -> ExtentIndexes:
+        """Return the extents in `ranges` of which the server has a copy. Runs on it."""
+        raise NotImplementedError(f"{type(self).__name__} does not list a server's extents")
 
     @cached_property
     def server_registry(self) -> ServerRegistry:

@@ -54,9 +54,14 @@ def inspect_brick_files(brick: Path, paths: Sequence[str]) -> list[CopyStatus | 
         return status
 
     statuses = [inspect_file(brick / path) for path in paths]
+    require_brick(brick)
+    return statuses
+
+
+def require_brick(brick: Path) -> None:
+    """Raise ReplicaUnavailableError unless `brick` is mounted."""
     if not (brick / BRICK_MARKER).is_dir():
         raise ReplicaUnavailableError(f"directory {brick / BRICK_MARKER} is not available")
-    return statuses
 
 
 async def find_brick_files(

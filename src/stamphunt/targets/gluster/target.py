@@ -6,7 +6,7 @@ import re
 import stat
 from collections import defaultdict
 from collections.abc import Collection, Sequence
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -25,8 +25,11 @@ from stamphunt.model.scenario import Contract, Scenario
 from stamphunt.model.scripted_files import FileLocation
 from stamphunt.targets.control_protocol import (
     INSPECT_COPIES,
+    LIST_EXTENT_INDEXES,
     READ_EXTENT_SIZE,
     CopyStatus,
+    ExtentIndexes,
+    ExtentRanges,
     Reply,
     call_any,
 )
@@ -44,6 +47,12 @@ from stamphunt.targets.gluster.bricks import (
     inspect_brick_files,
 )
 from stamphunt.targets.gluster.caches import read_mount_caches
+from stamphunt.targets.gluster.shards import (
+    SHARD_DIRECTORY,
+    ShardId,
+    ShardListing,
+    select_absent_shards,
+)
 from stamphunt.targets.gluster.volume import (
     GlusterVolume,
     reaches_all_replica_sets,
@@ -64,12 +73,11 @@ _SHARD_SIZE_ATTRIBUTE = "trusted.glusterfs.shard.block-size"
 _FILE_SIZE_ATTRIBUTE = "trusted.glusterfs.shard.file-size"  # begins with the size, in 8 bytes
 _FILES_PER_SIZE_QUERY = 4
 _CALL_TIMEOUT_SECONDS = 3.0
-_SHARD_DIRECTORY = ".shard"
 _SHARD_KEY = re.compile(r"\.shard(/[0-9a-f-]+\.\d+)?|stamphunt-[0-9a-f]+(/\w[\w.-]*)*")
 _HEAL_WINDOW_SECONDS = 660.0  # cluster.heal-timeout, 600 s by default, and a minute to heal
 _SHARD_MOUNT_ADVICE = (
     "a sharded volume with several replica sets needs target.shard_mount, a mount that shows "
-    f"{_SHARD_DIRECTORY}: glusterfs --client-pid=-1 --entry-timeout=0 --volfile-server HOST "
+    f"{SHARD_DIRECTORY}: glusterfs --client-pid=-1 --entry-timeout=0 --volfile-server HOST "
     "--volfile-id VOLUME DIRECTORY"
 )
 
@@ -168,7 +176,7 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
         if (shard_mount := self.options.shard_mount) is not None:
             self._require_planned_volume(Path(shard_mount))
             try:
-                Path(shard_mount, _SHARD_DIRECTORY).exists()
+                Path(shard_mount, SHARD_DIRECTORY).exists()
             except PermissionError as error:
                 raise ConfigurationError(f"{error}; {_SHARD_MOUNT_ADVICE}") from error
         elif len(volume.replica_sets) > 1 and spec.contract.compare_replicas:
@@ -204,6 +212,10 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
     def inspect_copies(self, server_name: str, paths: Sequence[str]) -> list[CopyStatus | None]:
         return inspect_brick_files(_get_brick_path(server_name), list(map(_get_shard_path, paths)))
 
+    def list_extent_indexes(self, server_name: str, ranges: ExtentRanges) -> ExtentIndexes:
+        new_listing = ShardListing(_get_brick_path(server_name))
+        return self._shard_listings.setdefault(server_name, new_listing).list_shards(ranges)
+
     async def locate_file(self, path: str) -> FileLocation | None:
         location = await super().locate_file(path)
         if not (location and location.key):
@@ -229,6 +241,10 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
 
     async def get_server_host(self, server_name: str) -> str:
         return server_name.partition(":/")[0]
+
+    @cached_property
+    def _shard_listings(self) -> dict[str, ShardListing]:
+        return {}
 
     def _require_planned_volume(self, mount: Path) -> GlusterVolume:
         volume, planned_bricks = require_volume(mount), self.context.spec.server_names
@@ -277,7 +293,7 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
             except FileNotFoundError:
                 return None
             except PermissionError as error:
-                if path.startswith(_SHARD_DIRECTORY):
+                if path.startswith(SHARD_DIRECTORY):
                     raise OSError(_SHARD_MOUNT_ADVICE) from error
                 raise
 
@@ -329,7 +345,7 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
             if (file := files.get(shard.path)) and file.is_absent:
                 locations[shard] = LOST_EXTENT
             elif file and shard.number:
-                later_shards[f"{_SHARD_DIRECTORY}/{file.gfid}.{shard.number}"] = shard
+                later_shards[ShardId(file.gfid, shard.number)] = shard
             elif file:
                 key = shard.path if volume.shard_size else ""
                 locations[shard] = ExtentLocation(file.bricks, key=key, version=volume.graph_count)
@@ -349,8 +365,8 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
         return [locations.get(shard, UNKNOWN_EXTENT) for shard in shards]
 
     async def _locate_later_shards(
-        self, volume: GlusterVolume, keys: Collection[str]
-    ) -> dict[str, ExtentLocation]:
+        self, volume: GlusterVolume, shards: Collection[ShardId]
+    ) -> dict[ShardId, ExtentLocation]:
         """Leave out the shards whose location is unknown."""
         mount = Path(self.options.shard_mount or await self.select_query_mount())
 
@@ -359,10 +375,20 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
                 lambda: reaches_all_replica_sets(mount, volume)
             )
 
-        was_reachable, files = await is_reachable(), await self._find_files(volume, mount, keys)
+        was_reachable, absent_shards = await is_reachable(), set[ShardId]()
+        # For a few shards, it costs less to ask only the bricks that their names hash to.
+        is_bulk_query = len(volume.replica_sets) > 1 and len(shards) > len(volume.bricks)
+        if is_bulk_query and self.context.spec.contract.compare_replicas:
+            absent_shards = await select_absent_shards(
+                volume,
+                shards,
+                lambda *request: self._call_scanner(request[0], LIST_EXTENT_INDEXES, request),
+            )
+        by_key = {shard.get_path(): shard for shard in shards if shard not in absent_shards}
+        files = await self._find_files(volume, mount, by_key)
         shows_holes = was_reachable and await is_reachable()
-        return {
-            key: ExtentLocation(file.bricks, key=key, version=volume.graph_count)
+        return dict.fromkeys(absent_shards if shows_holes else (), HOLE_EXTENT) | {
+            by_key[key]: ExtentLocation(file.bricks, key=key, version=volume.graph_count)
             if file and file.bricks
             else HOLE_EXTENT
             for key, file in files.items()

@@ -5,7 +5,6 @@ import errno
 import os
 import re
 import threading
-import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
@@ -13,6 +12,7 @@ from typing import TypeVar
 import psutil
 
 from stamphunt.targets.directory import read_cached_range
+from stamphunt.targets.directory_listing import DirectoryListing
 from stamphunt.targets.extents import RejectedRange
 from stamphunt.targets.moosefs.chunk_format import HEADER_SIZE, ChunkFile, iterate_rejected_ranges
 from stamphunt.targets.protocol import ReplicaFile, ReplicaUnavailableError
@@ -21,38 +21,6 @@ Result = TypeVar("Result")
 
 _SUBDIRECTORY_COUNT = 256
 _CHUNK_NAME = re.compile(r"chunk_([0-9A-F]{16})_([0-9A-F]{8})\.mfs")
-_SECOND_NS = 10**9
-_KERNEL_TICK_NS = 20 * 10**6  # twice the longest period of the clock for file times
-
-
-class _Subdirectory:
-    """The last listing of one directory of chunk files."""
-
-    def __init__(self, path: Path) -> None:
-        self.path = path
-        self.versions: dict[int, int] = {}  # the latest, by chunk ID
-        self._listed_state: tuple[int, int] | None = None
-
-    def refresh(self) -> None:
-        """List the directory again, unless its inode and its change time prove it unchanged."""
-        begin_ns, state = time.time_ns(), self._read_state()
-        if state == self._listed_state:
-            return
-        names = os.listdir(self.path)
-        if self._read_state() != state:  # a listing can miss a file that is renamed meanwhile
-            names += os.listdir(self.path)
-        matches = filter(None, map(_CHUNK_NAME.fullmatch, sorted(names)))
-        self.versions = {int(match[1], 16): int(match[2], 16) for match in matches}
-        # A further change within the same tick of the file system's clock leaves the state equal.
-        tick_ns = _KERNEL_TICK_NS + (0 if state[1] % _SECOND_NS else _SECOND_NS)
-        self._listed_state = state if begin_ns > state[1] + tick_ns else None
-
-    def clear_listing(self) -> None:
-        self.versions, self._listed_state = {}, None
-
-    def _read_state(self) -> tuple[int, int]:
-        status = os.stat(self.path)
-        return status.st_ino, status.st_ctime_ns
 
 
 class MooseChunkReader:
@@ -63,7 +31,7 @@ class MooseChunkReader:
 
     def __init__(self, directories: Sequence[Path]) -> None:
         self._subdirectories = [
-            _Subdirectory(directory / f"{number:02X}")
+            DirectoryListing(directory / f"{number:02X}", _parse_versions)
             for directory in directories
             for number in range(_SUBDIRECTORY_COUNT)
         ]
@@ -120,7 +88,7 @@ class MooseChunkReader:
         files = [
             (version, subdirectory.path)
             for subdirectory in self._subdirectories
-            if (version := subdirectory.versions.get(chunk_id)) is not None
+            if (version := subdirectory.entries.get(chunk_id)) is not None
         ]
         if not files:
             return None
@@ -144,6 +112,12 @@ class MooseChunkReader:
                     problem = problem or f"{item.path} is not available: {error.strerror}"
             if problem and not all(map(self._find_exact_path, keys)):
                 raise ReplicaUnavailableError(f"chunk directory {problem}")
+
+
+def _parse_versions(names: list[str]) -> dict[int, int]:
+    """Return the latest version by chunk ID."""
+    matches = filter(None, map(_CHUNK_NAME.fullmatch, sorted(names)))
+    return {int(match[1], 16): int(match[2], 16) for match in matches}
 
 
 def list_locked_directories(server_name: str) -> set[Path]:
