@@ -19,3 +19,8 @@ that window, so `verify` still passed, and wrong bytes in it would have been hid
 
 **Test.** `test_chunk_file_with_an_outdated_version_is_no_copy`, on a real store. Its earlier form required
 `list_extents` to omit the file, which would leave its bytes unread.
+
+The test once failed on a busy machine: `verify` reported `missing_replica`, because the master listed 1 of 3 copies.
+That finding was right. The chunkservers' scrub had opened the renamed files first. Without a checker, the master
+dropped two renamed copies within 7 s at the default `HDD_TEST_SPEED`, and not within 40 s at 0. The test now turns the scrub
+off, and its assertions are unchanged. A speed of 1,000 did not reproduce the failure, probably because the file stays open.

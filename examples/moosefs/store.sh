@@ -67,6 +67,8 @@ CSSERV_LISTEN_PORT = $((FIRST_PORT + number))
 HDD_ERROR_TOLERANCE_COUNT = 10
 HDD_ERROR_TOLERANCE_PERIOD = 10
 HDD_FSYNC_BEFORE_CLOSE = ${HDD_FSYNC_BEFORE_CLOSE:-1}
+# MB/s of the background scrub, which 0 turns off.
+HDD_TEST_SPEED = ${HDD_TEST_SPEED:-1}
 EOF
     hook_restart "$number"
   done

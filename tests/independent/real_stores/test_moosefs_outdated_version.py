@@ -34,7 +34,8 @@ def test_chunk_file_with_another_version_is_read_and_rejected(
     ("pattern", "outdated_count"), [("f0", 2), ("f1", 3), ("probe", 2), ("s*-*/*", 2)]
 )
 def test_chunk_file_with_an_outdated_version_is_no_copy(request, tmp_path, pattern, outdated_count):
-    if not enter_store(request, "moosefs", SERVER_COUNT=3, IO_RETRIES=6):
+    # A scrub would make the master drop the renamed copies, which gives another finding.
+    if not enter_store(request, "moosefs", SERVER_COUNT=3, IO_RETRIES=6, HDD_TEST_SPEED=0):
         return
     workload = {"file_size": "72MiB", "prefill_fraction": 0.0, "block_writes_per_second": 200}
     if "*" in pattern:
