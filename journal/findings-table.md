@@ -47,6 +47,7 @@ so that waivers can be applied afterwards.
 An independent tester (a model) then found three mistakes. The first rule for link faults also ignored a server that kept a
 majority with a correct replica; but it may have lost its primary. Repairs were recorded only for the sample, so returning damage
 of other blocks stayed waived. And a write that timed out after the heal window hid the fault during the missed one.
+Later it showed that eight more faults of a server displaced the cause from the finding. The last fault of each action now stays.
 
 **Replaced tests.**
 
@@ -60,3 +61,4 @@ of other blocks stayed waived. And a write that timed out after the heal window 
 
 **Left.** The gate's trials and the reports' "after" lines still count the sample. A continuation with an `action` waiver keeps the
 earlier runs' damage in memory. After a coordinator's restart, the time of an earlier write is estimated too early by the downtime.
+A cause is not found if it is archived, or more than 256 faults of the replica set back.

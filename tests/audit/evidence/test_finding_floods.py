@@ -87,6 +87,19 @@ async def test_audit_classifies_and_attributes_each_block_beyond_the_sample(tmp_
         assert (refused, 200, None, 0) in await apply_waiver(cluster, kind=refused, action="kill")
 
 
+async def test_later_faults_do_not_displace_the_cause(tmp_path):
+    async with start_cluster(tmp_path) as cluster:
+        cluster.faults.begin_fault(1)
+        await cluster.write(7, servers=[0, 2])
+        for _ in range(20):
+            cluster.faults.end_faults()
+            cluster.faults.begin_fault(1, action="pause")
+        cluster.faults.end_faults()
+        await cluster.run_final()
+        groups = await apply_waiver(cluster, kind="replica_mismatch", action="kill")
+    assert groups == [("replica_mismatch", 1, "known", 0)]
+
+
 async def test_each_stale_read_beyond_the_sample_has_its_replicas_judged(tmp_path, small_sample):
     async with start_cluster(tmp_path) as cluster:
         old = await cluster.write(0, 60)

@@ -12,10 +12,9 @@ from stamphunt.audit.evidence.replicas import EvidenceReader
 from stamphunt.audit.extent_map import Servers
 from stamphunt.audit.locator import Locator
 from stamphunt.audit.worker.judges import Judges
-from stamphunt.findings.attribution import began_after_reply
+from stamphunt.findings.attribution import select_faults
 from stamphunt.findings.batch import FindingBatch
 from stamphunt.findings.classification import (
-    MAX_FAULTS,
     ReplicaState,
     describe_replica,
     get_block_bytes,
@@ -41,7 +40,6 @@ _TIMEOUT_SECONDS = 5.0  # of a placement query, a replica's read, or the nearby 
 _MAX_STAMPS = 64
 _NEARBY_LOOKUPS_PER_BATCH = 16
 _FINDINGS_PER_STEP = 64
-_SEARCHED_FAULT_COUNT = 8 * MAX_FAULTS
 
 
 class _Replicas(NamedTuple):
@@ -147,18 +145,8 @@ class Investigator:
         return []
 
     def add_faults(self, finding: Finding, servers: Servers) -> None:
-        """List the last faults before the reply: those of `servers`, and of each wrong replica."""
         self.add_times(finding)
-        wrong = finding.list_wrong_servers()
-        events = self._faults.health.get_last_events(servers or None, _SEARCHED_FAULT_COUNT)
-        events = [event for event in events if not began_after_reply(event, finding)]
-        own_ids = {
-            event.id
-            for name in wrong
-            for event in [item for item in events if item.node == name][-MAX_FAULTS:]
-        }
-        older = [event for event in events[:-MAX_FAULTS] if event.id in own_ids]
-        finding.faults = older + events[-MAX_FAULTS:]
+        finding.faults = select_faults(self._faults.health, servers, finding)
 
     async def add_nearby_operations(self, findings: list[Finding], positions: list[int]) -> None:
         """Show the first of `findings` with the operations around their items of `positions`."""

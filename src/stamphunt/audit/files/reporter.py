@@ -1,7 +1,7 @@
 """Adds the replicas, the faults and the times to the findings of scripted files."""
 
 from stamphunt.audit.files.inspection import ScriptInspection, ScriptInspector
-from stamphunt.findings.classification import MAX_FAULTS
+from stamphunt.findings.attribution import select_faults
 from stamphunt.findings.collector import FindingCollector
 from stamphunt.findings.requests import create_request
 from stamphunt.findings.scripted_files import build_file_finding
@@ -60,7 +60,7 @@ class FileReporter:
                     for server, answers in copies.items()
                 }
             finding.replicas = [self._describe_copy(entry, server, copies) for server in servers]
-        finding.faults = self._faults.health.get_last_events(servers or None, MAX_FAULTS)
+        finding.faults = select_faults(self._faults.health, servers, finding)
         if not servers and spec.contract.compare_replicas:
             other_count = len(spec.server_names) - spec.contract.replica_count
             finding.uninvolved_server_count = max(other_count, 0)
