@@ -48,6 +48,8 @@ def explain_saved_block(run_directory: Path, address: int) -> BlockExplanation:
             )
             state = judge.get_block_states(np.array([address], np.int64))
         position = restore_stage(spec, checkpoint, saved.store).position
+        if checkpoint.heal_file:
+            saved.store.read_bytes(checkpoint.heal_file)  # verifies it
         finder = OperationFinder(reader)
         result = asyncio.run(finder.explain_block(spec.layout, state, position, judge.history_lost))
     except (DamagedFileError, OSError) as error:

@@ -92,7 +92,7 @@ class JudgeService:
         context.metrics.add_gauge(
             "judge_lag_seconds",
             "Largest age of the records that are being judged",
-            partial(self._aggregate_metric, max, "lag_seconds"),
+            self.get_lag_seconds,
         )
 
     async def run(self) -> None:
@@ -149,6 +149,9 @@ class JudgeService:
             if shard % node_count == self._context.index
             or now < follower.used_at + _SERVING_SECONDS
         ]
+
+    def get_lag_seconds(self) -> float:
+        return self._aggregate_metric(max, "lag_seconds")
 
     def set_observer(self, shard: int, observer: RecordObserver) -> None:
         """It lasts for as long as this process follows `shard`."""

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import structs
 
 from stamphunt.journal.client import HistoryLostError, JournalClient
 from stamphunt.judge.heal.deadlines import convert_seconds
@@ -19,6 +20,7 @@ from stamphunt.model.run import RunSpec
 _BLOCKS_PER_SECOND = 2000
 _BYTES_PER_SECOND = 32 << 20
 _MAX_WRITES_PER_PASS = 8192
+_MAX_LATE_WRITES = 512  # of one pass; each needs a record of its own
 _MIN_BUDGET_SECONDS = 0.25
 _STORED_BLOCKS_PER_SERVER = 2048  # of all shards
 _FILE_STRIDE = 97
@@ -48,6 +50,7 @@ class WriteSampler:
         rate *= len(spec.server_names) / max(spec.contract.replica_count, 1)
         write_rate = workload.spot_checks_per_second * workload.host_count
         self._rate = min(rate, write_rate * sum(workload.write_blocks) / 2) / layout.shard_count
+        self._window = convert_seconds(spec.contract.heal_window)
         self._file_count = layout.file_count
         self._journal = journal
         self._shard = shard
@@ -84,6 +87,10 @@ class WriteSampler:
         budget = min(self._rate * seconds, _MAX_WRITES_PER_PASS)
         summary = MatchSummary(start, self._log_position, min(float(budget) / len(addresses), 1.0))
         is_sampled = summary.select_sampled(addresses)
+        is_late = is_sampled & (times[owners] < now - self._window)
+        is_skipped = is_late & (np.cumsum(is_late) > _MAX_LATE_WRITES)  # they stay unobserved
+        summary = structs.replace(summary, deferred=addresses[is_skipped].tolist())
+        is_sampled &= ~is_skipped
         owners = owners[is_sampled]
         return NewWrites(
             addresses[is_sampled], entries["operation"][owners], times[owners], summary

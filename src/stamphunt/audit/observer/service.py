@@ -4,6 +4,7 @@ import asyncio
 import logging
 from typing import NoReturn
 
+from stamphunt.audit.observer.budget import WorkBudget
 from stamphunt.audit.observer.clock import ObserverClock
 from stamphunt.audit.observer.locations import LocationTable
 from stamphunt.audit.observer.reader import ScannerReader
@@ -50,7 +51,10 @@ def _is_observed(context: NodeContext, state: ShardState) -> bool:
 def _create_services(context: NodeContext, judges: JudgeService) -> ObserverServices:
     clock = ObserverClock(context)
     locations = LocationTable(get_placement_cache(context), clock)
-    return ObserverServices(context.spec, judges.journal, clock, locations, ScannerReader(context))
+    budget = WorkBudget(judges.get_lag_seconds, context.spec.scenario.checker.max_judge_lag)
+    return ObserverServices(
+        context.spec, judges.journal, clock, locations, ScannerReader(context), budget
+    )
 
 
 async def _observe_shard(services: ObserverServices, shard: int, state: ShardState) -> NoReturn:

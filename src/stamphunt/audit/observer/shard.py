@@ -5,11 +5,13 @@ Passes overlap, so a silent scanner, placement query or reference clock delays o
 
 import asyncio
 import contextlib
+from time import monotonic
 from typing import NamedTuple, NoReturn
 
 import numpy as np
 from msgspec import structs
 
+from stamphunt.audit.observer.budget import WorkBudget
 from stamphunt.audit.observer.clock import ObserverClock
 from stamphunt.audit.observer.locations import Locations, LocationTable
 from stamphunt.audit.observer.reader import CopyReads, ScannerReader
@@ -44,7 +46,7 @@ _MAX_RUNNING_PASSES = 64
 _QUERY_INTERVAL_SECONDS = 1.0  # between fresh queries that no deadline needs
 _MIN_QUERY_TIMEOUT_SECONDS = 2.0
 _MAX_WATERMARK_AGE_SECONDS = 1.0  # then a client host is silent
-_MAX_UNREPORTED_WRITES = 4096
+_MAX_UNREPORTED_WRITES = 1024
 _INITIAL_BLOCKS = 2048
 _SWEPT_BLOCKS = 512
 
@@ -57,6 +59,7 @@ class ObserverServices(NamedTuple):
     clock: ObserverClock
     locations: LocationTable
     reader: ScannerReader
+    budget: WorkBudget
 
 
 class _PassBlocks(NamedTuple):
@@ -73,7 +76,11 @@ class _PassBlocks(NamedTuple):
 class ShardObserver:
     def __init__(self, services: ObserverServices, shard: int, state: ShardState) -> None:
         spec, checker = services.spec, state.heal.checker
-        self._spec, self._journal, self._clock, self._locations, self._reader = services
+        self._spec, self._journal, self._clock, self._locations, self._reader, self._budget = (
+            services
+        )
+        self._consumer = state.heal
+        state.heal.work_seconds = 0.0  # of a replay
         self._shard = shard
         self._ordered = state.ordered
         self._checker = checker
@@ -147,8 +154,13 @@ class ShardObserver:
             addresses = self._random.permutation(self._stored.list_blocks())[:_SWEPT_BLOCKS]
 
     async def _run_pass(self) -> None:
+        self._budget.add_work(self._consumer.work_seconds)
+        self._consumer.work_seconds, started_at = 0.0, monotonic()
+        if not self._budget.allows_pass():
+            return
         clock, faulty_servers = self._clock, self._schedule.update_faults()
         batch = self._collect_blocks(clock.estimate_time(), faulty_servers)
+        self._budget.add_work(monotonic() - started_at)
         if not (len(batch.addresses) or batch.summary or batch.server_samples):
             return
         locations = await self._locations.locate_blocks(batch.addresses, self._wait_seconds)
@@ -202,7 +214,8 @@ class ShardObserver:
 
     def _watch_unreported_writes(self, now: int) -> None:
         """The clients of a silent host go on with their plans, of which the log has the intents."""
-        stage, oldest = self._ordered.stage, now - convert_seconds(_MAX_WATERMARK_AGE_SECONDS)
+        age = convert_seconds(_MAX_WATERMARK_AGE_SECONDS + self._budget.get_lag_seconds())
+        stage, oldest = self._ordered.stage, now - age
         if self._ordered.is_ordering or not stage.get_host_watermarks():
             return
         rows = stage.list_unreported_writes(oldest)
@@ -286,7 +299,7 @@ class ShardObserver:
         summary = batch.summary and structs.replace(
             batch.summary,
             unsampled=addresses[is_unsampled].tolist(),
-            deferred=[] if is_last else addresses[~is_selected].tolist(),
+            deferred=batch.summary.deferred + ([] if is_last else addresses[~is_selected].tolist()),
         )
         has_data = is_match & (batch.stamps != ZEROS)
         match_counts = {

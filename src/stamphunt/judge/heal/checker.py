@@ -49,7 +49,7 @@ WRITE_DTYPE = np.dtype(
 MAX_OBLIGATIONS = 1 << 17  # of blocks that have not matched. Further ones are UNOBSERVED.
 
 _HARMLESS_RESULTS = ObligationResult.MET, ObligationResult.SUPERSEDED
-_MAX_UNREAD_WRITES = 1 << 20
+_MAX_UNREAD_WRITES = 1 << 18
 _MAX_VIOLATIONS = 1 << 16  # that are remembered, so that each counts once
 
 

@@ -1,6 +1,7 @@
 """Feeds the heal rule with the ordered records of one judge."""
 
 import logging
+import time
 
 import numpy as np
 import zstandard
@@ -52,6 +53,7 @@ class HealConsumer:
         self.checker = HealChecker(
             msgpack.decode(zstandard.decompress(checkpoint), type=HealState) if checkpoint else None
         )
+        self.work_seconds = 0.0  # on observations, until the observer resets it
         ordered.record_consumers.append(self._consume_records)
         ordered.message_consumers.append(self._consume_message)
 
@@ -84,10 +86,11 @@ class HealConsumer:
                 period = message.decode_value(ObservationPeriod)
                 self._apply_record(PeriodChange(period, message.log_position))
             case MessageType.OBSERVATION:
-                read = message.decode_value(ReplicaObservation)
+                started_at, read = time.monotonic(), message.decode_value(ReplicaObservation)
                 addresses = np.array([block.address for block in read.blocks], np.int64)
                 states = list_block_states(self._judge, addresses)
                 self._apply_record(JudgedObservation(read, states, message.position))
+                self.work_seconds += time.monotonic() - started_at
         return []
 
     def _apply_record(self, record: HealRecord) -> None:
