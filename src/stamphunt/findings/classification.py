@@ -130,10 +130,7 @@ def refine_finding(finding: Finding) -> None:
         )
     elif kind in _OLDER_CONTENT_KINDS and (explanation := _explain_order_by_reads(finding)):
         finding.fault_location = "unknown"
-        is_unanimous = finding.may_be_lost and len(_list_wrong_servers(finding)) == len(
-            finding.replicas
-        )
-        if kind == FindingKind.LOST_WRITE or is_unanimous:
+        if kind == FindingKind.LOST_WRITE or finding.may_be_lost:
             finding.kind, finding.may_be_lost = FindingKind.STALE_READ, True
         if finding.kind == FindingKind.STALE_READ and finding.may_be_lost:
             finding.ordering_staleness_seconds = _compute_ordering_staleness(finding)

@@ -208,6 +208,7 @@ def describe_unclassified(groups: Iterable[FindingGroup]) -> list[str]:
     writes = f"{' or '.join(WRITE_KINDS)}: their writes were not looked up"
     reasons = {
         (FindingKind.STALE_READ, "read"): loss,
+        (FindingKind.STALE_READ, "audit"): loss,
         (FindingKind.REPLICA_MISMATCH, "audit"): f"{writes}; or {loss}",
     }
     return [
