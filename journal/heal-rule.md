@@ -51,33 +51,46 @@ All were measured on 32 cores at a load average of 30 to 380, against a store wi
 | A history node is paused across the deadline | 3 | 1 | 3 |
 | 10 cluster runs with random faults of the checker, all stored defects | 241 | 234 | 233 |
 
-In those 10 runs no undamaged block was violated. Seven of the eight misses were not examined further than that six of them
-were missed by the old path too; see the list below. Six runs of a correct store had no violation. Two of them had a window of 60 s, and
-left at most 0.07% of the writes and no heal unobserved. With a window of 7.5 s and faults of client hosts, 1 or 2 of 6 heals were unobserved.
+Those rows precede `WorkBudget`. In the 10 runs no undamaged block was violated. Of the eight misses, five were during a pause
+of a scanner and two followed the kill of a server's node, which is a new fault. One was a torn write while its client host lost its disk.
+Six runs of a correct store had no violation. Two of them had a window of 60 s, and left at most 0.07% of the writes and no heal
+unobserved. With a window of 7.5 s and faults of client hosts, 1 or 2 of 6 heals were unobserved.
 
 After a judge's restart, the load had erased 6 of 100 lost heals. With holds from the rule's state it erased 0, 0 and 1, the
 last at the first second that the check counts.
 
-COST
+`quick.toml`, with and without the rule at the same time, at a load average of about 250:
+
+| | With | Without |
+|---|---|---|
+| The checker's CPU seconds | 33.4, 40.6, 33.3 | 28.6, 32.2, 28.8 |
+| Seconds to the verdict | 12.2, 17.0, 7.7 | 11.4, 14.9, 6.8 |
+| Judge lag, p99, in seconds | 1.6, 1.2, 2.0 | 0.7, 0.4, 0.7 |
+| History, in MB | 1.5, 1.5, 1.5 | 1.0, 1.1, 1.0 |
+
+The last run with the rule was `inconclusive`, for 21 s of stalls. Its twin had 18 s.
 
 `python -m benchmarks.heal_rule` models one shard of 400 servers at 20,000 writes per second with 40 servers down. Before the
 caps it took 183 ms of CPU per second, with 27,250 open obligations, 3.7 MB of state and 84 kB/s of log. That is near the budget
 of 15%, and no real run of that size was made.
 
-SIMULATION
+In 272 generated cases of the simulation, over three versions of the rule, no correct store was violated and no `met` coincided
+with a breach. The last 72 missed no breach, and left nothing unobserved without a fault of the checker or a move.
 
-The differences from the old path are:
+The first row of differences is from the two cases in which only the rule saw the defect. The second follows from the rule's scope, and
+was not checked case by case.
 
 | The rule | Cause |
 |---|---|
-| Violated, no finding | A wrong copy was healed or overwritten between two reads of the old path. The truth confirmed each violation |
-| Finding, no violation | Damage outside the period, in scripted files, in replies, or at rest outside the samples. Unreadable copies. Copies that moved, or that an unfenced write excused until the end |
+| Violated, no finding | The adapter had no cached reads, and the wrong copy was repaired or overwritten before the old path read it. The truth confirmed both |
+| Finding, no violation | Damage outside the period, in scripted files, in replies, or at rest outside the samples. Copies that moved, or that an unfenced write excused until the end |
 
 ## What remains for the switch
 
 Build:
 
-1. **Findings.** Emit `HealState.violations` as judge events, and report them through `Reporter.report_replicas`. Count a missing
+1. **Findings.** Emit `HealState.violations` as judge events, and report them through `Reporter.report_replicas`, which also
+   recognizes right bytes that only a stale read made illegal. Count a missing
    copy once per extent. The observation has content IDs but no bytes, so read those as evidence afterwards.
 2. **`late_heal` and `heal_times`.** Keep a violated block open for one more window, and time a heal at its read. A repair by the
    read-back or by a later fault is no heal. That closes the known issue of heals that are timed at their report.
@@ -88,7 +101,7 @@ Build:
 6. **Late outcomes.** Replay the judge, so that the reads during a dropped host's writes are decided. They are unobserved now.
 7. **Unfenced writes.** After the load, use `late_write_window` as their fence. The old path also rejects impossible mixes by their bytes.
 8. **Scripted files and the probe file,** with measured times for their writes.
-9. **Change tokens,** so that a wipe is met by more than 2,048 blocks. Scanners must tell a media error from a copy that was not read.
+9. **Change tokens,** so that a wipe is met by more than 2,048 blocks.
 
 Known gaps of the accounts:
 
@@ -97,7 +110,11 @@ Known gaps of the accounts:
 - Faults during the prefill have no obligation.
 - The results of all faults stay in the checkpoint, about 60 bytes each.
 - A fault whose end the coordinator logs after its deadline gets no sample, so it is unobserved even if all missed writes were met.
-- The end of an `unreachable` or `crash` fault has wide bounds, and the earliest one can leave a timely heal unobserved.
+- The earliest end of an `unreachable` or `crash` fault is its begin, so an outage longer than the window is always unobserved.
+  A partition of the coordinator once opened such a fault on every server, which hid two late heals.
+- While a history node is cut off, no other judge may take its shard's reads: 1,852 writes were unobserved in 13 s.
+- A killed client's unknown write has no fence before the drain. Until then only an old stamp on its block can be violated.
+- A server that stays down long enough can fill the table of obligations, and then other servers' blocks count as `limit`.
 
 Then delete `audit/recheck/`, `audit/scheduler/{late_heals,redundancy}.py`, `audit/placement_{history,checkpoints}.py`, the
 deadlines of `model/health.py`, and the confirmation in `audit/scheduler/comparator.py`. The final audit must then journal its

@@ -6,8 +6,8 @@ import pytest
 
 from stamphunt.audit.observer.shard import ShardObserver
 from stamphunt.judge.heal.checker import HealChecker
-from tests.support.simulation.whole_run.cases import Case, StoreBehavior, TimedFault
-from tests.support.simulation.whole_run.pool import run_cases
+from tests.support.simulation.whole_run.cases import Case, StoreBehavior, StoreDefect, TimedFault
+from tests.support.simulation.whole_run.pool import run_breaching_cases, run_cases
 from tests.support.simulation.whole_run.properties import select_heal_accounts
 
 pytestmark = pytest.mark.slow
@@ -64,6 +64,13 @@ def test_timely_and_late_heal_under_a_fault_of_the_checker(fault, behavior, expe
     assert [get_heal_counts(timely), get_heal_counts(late)] == expected
     if expected[1] == VIOLATED:
         assert not late.heals.list_missed_breaches()
+
+
+def test_copy_with_a_media_error_is_violated_and_not_merely_unread():
+    defect = StoreDefect("blocks", "unreadable", "one", "write", "load", 1.0)
+    [result] = run_breaching_cases([CASE._replace(defect=defect, planned_faults=())])
+    account = result.report.obligations["sampled_writes"]
+    assert (result.heals.errors, account["violated"], account["unobserved"]) == ([], 1, {})
 
 
 def break_method(owner, name):

@@ -10,8 +10,11 @@ from stamphunt.audit.scope import Ranges, Scope
 from stamphunt.audit.tree import TreeKey
 from stamphunt.judge.results import BlockStates
 from stamphunt.model.arrays import Int64Array
+from stamphunt.model.content import UNREADABLE
 from stamphunt.model.stored_attributes import StoredAttributes
 from stamphunt.transport.method import Method
+
+MEDIA_ERROR = UNREADABLE - 8  # a content ID with the same defect, for a copy that was read
 
 
 class Handle(Struct, frozen=True, array_like=True):
@@ -68,7 +71,9 @@ class CachedReadRequest(Struct, array_like=True):
     keys: list[str]  # of the extent of each range, if any has one
     extent_blocks: int
     max_seconds: float  # after which no further range is read
-    may_flush: bool = False  # an adapter without cached reads may read past the page cache
+    # For blocks that are due. An adapter without cached reads reads past the page cache, and a
+    # damaged medium gives MEDIA_ERROR.
+    may_flush: bool = False
 
 
 class StoredCopy(Struct, frozen=True, array_like=True):

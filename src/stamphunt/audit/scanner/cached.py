@@ -9,13 +9,18 @@ import time
 
 import numpy as np
 
-from stamphunt.audit.protocol import CachedReadRequest
+from stamphunt.audit.protocol import MEDIA_ERROR, CachedReadRequest
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.content import MISSING, UNREADABLE
 from stamphunt.model.layout import Layout, split_address
 from stamphunt.stamp.kernels import identify_range
 from stamphunt.targets.extents import has_cached_reads, open_copy, read_cached_copy
-from stamphunt.targets.protocol import PAGE_SIZE, ReplicaReader, ReplicaUnavailableError
+from stamphunt.targets.protocol import (
+    MEDIA_ERRORS,
+    PAGE_SIZE,
+    ReplicaReader,
+    ReplicaUnavailableError,
+)
 
 
 def read_cached_blocks(
@@ -34,8 +39,9 @@ def read_cached_blocks(
         try:
             path = layout.get_path(file_index)
             data = _read_bytes(reader, path, key, offset, count * size, request.may_flush)
-        except (OSError, ReplicaUnavailableError):
-            contents[start:end] = UNREADABLE
+        except (OSError, ReplicaUnavailableError) as error:
+            is_damaged = request.may_flush and getattr(error, "errno", None) in MEDIA_ERRORS
+            contents[start:end] = MEDIA_ERROR if is_damaged else UNREADABLE
         else:
             buffer = np.frombuffer(bytearray(data), np.uint8, len(data) // size * size)
             identify_range(buffer, size, layout.run_id, address, contents[start:end])
