@@ -380,3 +380,62 @@ began within 5 µs of the acknowledgement, which is the cost of the Python calls
 
 Not checked: true times across separate machines, where the store's own record of its defects was
 the oracle; a reboot; and the full scale.
+
+## The check of the heal rule, before it decides verdicts
+
+Another model, which had written none of the [heal rule](../docs/internals/heal-rule.md), read it and compared its results with a
+store's own record. Other tests shared the machine, with a load average of 50 to 380 on 32 cores, which raises the unobserved shares.
+
+**Method.** A cluster in network namespaces ran 60 s of load on a single-threaded store, which logs its faults, defects and repairs.
+The heal window was 7.5 s with the cluster's margin. Every 7 to 12 s, one or two parts of the checker were killed, paused, cut off or
+rebooted, for up to 30 s. Each saved run was replayed with a trace of the rule's results, whose times were mapped to the store's clock.
+A late or lost heal is *proven* if the record has it 2.5 s past its deadline. Every seed was new.
+
+| Commit | Correct runs | Within a limit of 1% | Unobserved `heals`, `sampled_writes` | Defective runs | Proven heals | The audit reports | The rule has `violated` |
+|---|---|---|---|---|---|---|---|
+| cc17c48 | 14 | 2 | 29%, 3.9% | 15 | 182 | 174 | 173 |
+| c4f70c0 | 10 | 0 | 32%, 6.4% | 12 | 165 | 147 | 152 |
+| c42e815 | 6 | 0 | 58%, 3.2% | 5 | 71 | 69 | 69 |
+
+| Promise | Result |
+|---|---|
+| No false finding | Held in all 62 runs |
+| Every write has an intent | Held for 2.04 million block writes |
+| No forbidden read is missed | 650 of 651. The other write was refused 0.2 s before its host lost its disk, so the log has it as `unknown` |
+| A correct store passes | 28 of 30. One was `pending` until `--resume`, after a scanner's pause of 29 s. One was `inconclusive`, because a kill was not confirmed when its machine's node process died |
+| The rule violates nothing on correct data | Failed in two runs: defect 5. Both logs are right when c42e815 replays them, as are its own 11 runs |
+| A breach is never `met` | Held for blocks, apart from that `unknown` write. At cc17c48, 3 were `superseded` and 4 had no result: defects 2 and 6 |
+| An outage of the coordinator discards nothing | Not held: see the open points |
+| `check` reproduces the accounts | Held in all 62, and in 28 runs of the reference store |
+
+| | Defect | Shown by | State |
+|---|---|---|---|
+| 1 | A false violation: a fault was forgotten while a read still waited for one server's watermark | Review, then a log of a few records | Fixed in 97515e2 |
+| 2 | A heal was `met` without a read at its deadline, after a refused write or with an open intent | The same | Fixed in 97515e2 |
+| 3 | A heal was `met` although a block was wrong, if that block had had the same violation earlier | The same | Fixed in 97515e2 |
+| 4 | One slow scanner made stored blocks `unobserved` that had been seen right | 34% of `quick`, and 15% of a GlusterFS run | Fixed in 97515e2 |
+| 5 | A false violation: copies held a write whose begin was not ordered yet | 3 blocks of a correct store, 4 of a defective one | Fixed in dd6d972, which found it separately |
+| 6 | A block with an unfenced write counted nowhere, however long its copies were torn | 4 blocks | It is `unfenced_write` since 97515e2 |
+
+| Other runs, at cc17c48 and c4f70c0 | Result |
+|---|---|
+| `quick`, 12 without a bug | All pass, without a violation. The two on a quieter machine have nothing unobserved; under overload it is up to every heal |
+| `quick`, 12 with `lost_heal`, `torn_write` or `stale_replica` | All fail. The first two bugs always have violations, and the third never has |
+| Two of those 24, killed, resumed and verified | The same verdicts. `verify` leaves the accounts unchanged. The stop makes 11 and 13 heals `stalled` |
+| The reference store on 15 to 36 servers, with windows of 35 to 60 s | 4 of 4 pass |
+| The healthy MooseFS and GlusterFS examples, twice each | Nothing unobserved or violated |
+| 9 runs of their examples with faults | Violations only in two MooseFS runs, which also have findings |
+| The narrower excuse for failed calls | No correct store became `inconclusive` by it |
+
+### Open points for the switch
+
+- With faults of the checker, a limit of 1% fails 28 of 30 correct runs. One unobserved block makes its whole fault unobserved.
+- An unplanned `unreachable` or `crash` of a server's machine is an obligation in `heals`, and the earliest bound of its end is its begin.
+  If it outlasts the window, it can never be met.
+- A partition of the coordinator opens such a fault on every server. In one run it superseded a planned heal and hid two late ones.
+- While one history machine was cut off for 13 s, 1,852 blocks were not read in time. No stand-in was seen in the samples of them.
+- A killed client's write has no fence during the load, so zeros and torn bytes in its block stay excused until the final audit.
+- `missing_copies` counts blocks: one MooseFS chunk with two copies was 268 violations and one finding.
+- From reading only: `HealState.heal_results` grows with every fault, and is in every checkpoint.
+
+Not checked: the shedding of work in c8d3122, separate machines, and more than a few minutes of load.
