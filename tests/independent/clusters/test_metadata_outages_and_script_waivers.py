@@ -1,12 +1,12 @@
 """Short outages of a metadata node's machine, and new damage of a waived scripted file."""
 
 import asyncio
-from unittest.mock import Mock
 
 import pytest
 from msgspec import structs
 
 from stamphunt.model.findings import Stamp
+from stamphunt.model.scripted_files import ScriptEvidence
 from tests.coordinator.test_monitor import Machines
 from tests.findings.test_inherited_damage import EARLIER, FINDING, list_actions
 from tests.support.simulation.loop import SimulatedLoop
@@ -20,7 +20,10 @@ PARTIAL_READ = pytest.mark.xfail(
 def test_further_damage_of_a_scripted_file_is_not_waived(source):
     earlier, later = (
         structs.replace(
-            item, source=source, script=Mock(offset=offset), expected_stamps=[Stamp(8000001, step)]
+            item,
+            source=source,
+            script=ScriptEvidence(offset=offset, length=1, synced_step=step, steps=[]),
+            expected_stamps=[Stamp(8000001, step)],
         )
         for item, step, offset in [(EARLIER, 9, 65536), (FINDING, 2, 0)]
     )
