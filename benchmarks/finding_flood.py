@@ -37,7 +37,7 @@ SCENARIO = {
         for limits in (
             {"max_staleness": "10s"},
             {"pattern": "The two writes overlapped"},  # a stale read gives them the wrong order
-            {"source": "read_back", "fault_location": "read_path"},  # of the closing probes
+            {"fault_location": "read_path", "max_count": 50},  # the closing probes have no times
         )
     ],
     "workload": {

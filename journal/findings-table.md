@@ -33,6 +33,8 @@ with enough batches in flight to hide 5 s, a busy coordinator makes its own time
 - With other programs at a load average of 40, it counted 8,000 findings a second, at a coordinator peak of 124 MiB before the first finding,
   178 at 100,000 and 240 at 500,000. At a load average of 250 the collector fell 1.8 million findings behind the judges, so batches now run concurrently.
 
+- With all changes, 1,098,886 findings in 151 s of load took 369 MiB at the peak (125 before the first one), and the live count was 8% behind.
+  The closing probes have no measured times, so their 10 stale reads need a waiver without `max_staleness`.
 - On an overloaded machine writes timed out, and 418 blocks were still called `lost_write`. Only a stale read had ordered an
   *unknown* write after the acknowledged one that it overlapped, and the rule looked for acknowledged writes only.
 - The coordinator's peak was 861 MiB, of which 600 came at the very end: it held the reference store's injection log in memory
