@@ -15,12 +15,14 @@ pytestmark = pytest.mark.slow
 
 # The second pause stops the heal daemon, or with `transient` only until the third one.
 # With `corrupting`, the third one overwrites a data file of the newest run.
+# `stopped` changes before `paused` is created, since `replicate_files` polls both.
 HOOKS = """[hooks]
-pause = '''touch paused; echo >>pauses
+pause = '''echo >>pauses
+case $(wc -l <pauses) in 2) touch stopped;; 3) test ! -e transient || rm stopped;; esac
+touch paused
 if test -e corrupting -a $(wc -l <pauses) = 3; then
     dd if=/dev/urandom of="$(ls -td store/*/ | head -n 1)f0" bs=64K count=1 conv=notrunc
-fi
-case $(wc -l <pauses) in 2) touch stopped;; 3) test ! -e transient || rm stopped;; esac'''
+fi'''
 resume = "rm -f paused"
 """
 
