@@ -97,6 +97,11 @@ def test_a_correct_store_passes_through_clock_and_process_faults(tmp_path):
     assert count_misordered_calls(spec, clocks, np.sort(replies, order="end")) > 0
 
 
+def count_epochs(finding):
+    timings = [item["timing"] for item in finding["operations"] if item["timing"]]
+    return len({item[key] for item in timings for key in ("begin_epoch", "end_epoch")} - {None})
+
+
 def test_probes_catch_a_stale_window_of_one_millisecond(tmp_path):
     target = {"bugs": {"stale_replica": 0.2, "dropped_overwrite": 0.2}, "bug_window": "1ms"}
     with create_run(tmp_path, create_clocks()) as run:
@@ -104,6 +109,11 @@ def test_probes_catch_a_stale_window_of_one_millisecond(tmp_path):
         verdict = run.wait_for_verdict("fail")
     run.assert_findings_are_injected()
     assert verdict["timings"]["blind_interval_p50_ms"] > 0.05
-    proofs = [item["order_proof"] for item in run.read_findings() if item["source"] == "read"]
-    assert all(proof and proof["margin_seconds"] > 0 for proof in proofs)
-    assert any(item["margin_seconds"] < 0.001 and item["basis"] == "same_clock" for item in proofs)
+    findings = [item for item in run.read_findings() if item["source"] == "read"]
+    proofs = [item["order_proof"] for item in findings]
+    assert all(proofs)
+    # A starved reference clock fails over, and a margin between two epochs is reported as 0.
+    for finding, proof in zip(findings, proofs, strict=True):
+        assert proof["margin_seconds"] > 0 or count_epochs(finding) > 1, finding["summary"]
+    margins = [item["margin_seconds"] for item in proofs if item["basis"] == "same_clock"]
+    assert 0 < min(margins) < 0.001

@@ -154,6 +154,29 @@ async def test_staleness_counts_from_the_first_write_that_replaced_the_content(t
     assert found == [old, first, stamps[-1]]
 
 
+@pytest.mark.parametrize("is_concurrent", [False, True])
+async def test_write_during_the_stale_read_does_not_displace_the_ordering_read(
+    tmp_path, is_concurrent
+):
+    """Only a third write that ended before the stale read began proves the order by itself."""
+    async with start_cluster(tmp_path) as cluster:
+        first, second = await write_overlapping(cluster, 7)
+        await record_reads(cluster, 7, second, 1)
+        if not is_concurrent:
+            await cluster.write(7)
+        reader = cluster.create_stamp()
+        await cluster.append_record(RecordKind.READ_BEGIN, 7, reader)
+        if is_concurrent:
+            await cluster.write(7)
+        await cluster.append_record(RecordKind.READ_RESULT, 7, reader, 1, first)
+        (position, *_) = await cluster.history.wait_for_judges()
+        query = OperationQuery(7, first, [second], position, reader)
+        (operations,) = (await cluster.history.get_decisive_operations([query])).operation_lists
+    returned = [item.returned for item in operations if item.type == "read"]
+    expected = [second, first] if is_concurrent else [first]
+    assert [make_stamp(item.writer, item.sequence) for item in returned] == expected
+
+
 @pytest.mark.parametrize("is_repaired", [False, True])
 async def test_repair_ends_the_waiver_of_a_block_beyond_the_sample(
     tmp_path, small_sample, monkeypatch, is_repaired

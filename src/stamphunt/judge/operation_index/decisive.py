@@ -29,7 +29,8 @@ async def find_decisive_operations(
 
     * the writes of its content and its stamps, and its reader;
     * the first acknowledged write that began after the content's write had ended;
-    * unless both of these writes are acknowledged, the first and last read of each of the stamps.
+    * the first and last read of each of the stamps, unless both of these writes are acknowledged
+      and the second one ended before the reader began.
     """
     operations = _BlockOperations(reader, await _read_entries(reader, queries), queries)
     list_indexes: dict[tuple[int, ...], int] = {}
@@ -122,11 +123,13 @@ class _BlockOperations:
             if key > PREFILL_STAMP
         }
         write, is_replaced = selected.get(query.content), False
+        read = selected.get(query.reader)
         for end in _list_ends(write) if query.content >= 0 else ():
             for key in self._iterate_write_ids(query, end):
                 operation = await self._get_operation(key, query.address)
                 if operation and operation.begin > end:
-                    selected[key], is_replaced = operation, True
+                    selected[key] = operation
+                    is_replaced |= not read or (operation.end or read.begin) < read.begin
                     break
         if write and not (is_replaced and write.outcome == "acknowledged"):
             for key in self._iterate_read_ids(query, stamps):
