@@ -122,7 +122,8 @@ def is_readable(path):
 
 @pytest.mark.slow
 def test_findings_are_the_copies_that_moosefs_does_not_serve(request, tmp_path):
-    if not enter_store(request, "moosefs", SERVER_COUNT=3, IO_RETRIES=2):
+    # A scrub would make the master drop a changed copy before `verify` or the last reads see it.
+    if not enter_store(request, "moosefs", SERVER_COUNT=3, IO_RETRIES=2, HDD_TEST_SPEED=0):
         return
     chunkservers = {f"192.0.2.1:{9500 + index}": f"/run/store/disk{index}" for index in range(3)}
     target = {"adapter": "moosefs", "chunkservers": chunkservers}

@@ -98,6 +98,8 @@ def test_unrecognized_reply_is_neither_a_hole_nor_a_loss(master):
     master.chunks |= {1: NO_SUCH_CHUNK, 2: bytes(13)}
     if master.major_version == 4:
         master.set_chunk(3, 27, part_number=0x10)
+        master.set_chunk(4, 28)
+        master.chunks[4] += master.chunks[3][12:]  # a whole copy and an erasure-coded part
     for _ in range(2):
         assert master.locate_chunks() == dict.fromkeys(master.chunks, UNKNOWN_EXTENT)
 
