@@ -42,6 +42,10 @@ overlapping writes. Of the 1,165 scripts of the first three runs, it flagged 2 w
 or closely followed unsynced truncations. They were not examined further; stamphunt's bounds begin earlier, when the
 writer requests the read.
 
+A later gap: GlusterFS answered ENOENT to the first four `open` calls of a file's prefill, over 1 s after its creation.
+The oracle counted only an ENOENT after a read or write, and had no record of the creation, which uses a file object.
+It now records the creation's `fsync`, and counts an ENOENT after it.
+
 ## Replaced assertions
 
 No workload, limit, seed or waiver has changed. "Confirmed" means the rule above.

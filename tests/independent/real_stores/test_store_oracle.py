@@ -97,6 +97,33 @@ def test_old_reply_is_confirmed_only_after_a_sync_and_in_its_own_respect(tmp_pat
     assert confirmed == (expected if is_synced else {("s1-0/1.a", "stale_read")})
 
 
+# The adapter creates its files through a file object, which does not call `os.open`.
+CREATION_PROGRAM = """
+import contextlib, os, sys
+for step in sys.argv[2:]:
+    if step == "create":
+        with open(f"{sys.argv[1]}/A/stamphunt-1/f0", "ab") as stream:
+            os.fsync(stream.fileno())
+    else:
+        with contextlib.suppress(FileNotFoundError):
+            os.open(f"{sys.argv[1]}/{step}/stamphunt-1/f0", os.O_RDWR)
+"""
+
+
+@pytest.mark.parametrize(
+    ("steps", "is_confirmed"),
+    [(["create", "B"], True), (["B", "create"], False), (["create", "A"], False)],
+)
+def test_missing_unwritten_file_is_confirmed_only_after_its_creation(tmp_path, steps, is_confirmed):
+    """A step other than "create" opens the file through that mount."""
+    for mount in "AB":
+        (tmp_path / mount / "stamphunt-1").mkdir(parents=True)
+    findings = [invent_finding("missing_file", "stamphunt-1/f0")]
+    with start_oracle(tmp_path / "calls", tmp_path) as oracle:
+        subprocess.run([sys.executable, "-c", CREATION_PROGRAM, tmp_path, *steps], check=True)
+        assert oracle.select_unconfirmed(findings, 1) == ([] if is_confirmed else findings)
+
+
 def test_copy_of_a_scripted_file_is_confirmed_only_if_it_differs_from_the_replay(tmp_path):
     for mount in "AB":
         (tmp_path / mount / "stamphunt-1/s1-0").mkdir(parents=True)

@@ -60,8 +60,9 @@ class DataFileRecord:
         )
 
     def has_vanished(self):
-        """Return whether a call got ENOENT after the file had been written or read."""
-        first_end = min((c.end for c in self._transfers if c.has_succeeded), default=math.inf)
+        """Return whether a call got ENOENT after the file had been synced, written or read."""
+        calls = self._syncs + self._transfers
+        first_end = min((call.end for call in calls if call.has_succeeded), default=math.inf)
         return any(call.error == errno.ENOENT and call.begin > first_end for call in self._calls)
 
     def has_wrong_size(self):

@@ -58,6 +58,15 @@ def _resolve_target(target, dir_fd):
     return (match := STORE_PATH.fullmatch(path)) and (None, match[1], match[2])
 
 
+def _resolve_file_object(descriptor):
+    """Resolve the descriptor of a data file that `io.open` has opened, as for its creation."""
+    try:
+        resolved = _resolve_target(os.readlink(f"/proc/self/fd/{descriptor}"), None)
+    except OSError:  # `descriptor` is not open
+        return None
+    return resolved if resolved and is_data_file(resolved[2] or "") else None
+
+
 def _describe_arguments(name, path, arguments):
     match name, arguments:
         case "pwrite" | "write", (data, *offset):
@@ -89,7 +98,10 @@ def _describe_result(name, path, arguments, result):
 
 
 def _record_call(name, target, arguments, dir_fd, call):
-    if not (resolved := _resolve_target(target, dir_fd)):
+    resolved = _resolve_target(target, dir_fd)
+    if not resolved and name == "fsync":
+        resolved = _resolve_file_object(target)
+    if not resolved:
         return call()
     handle, mount, path = resolved
     call_id = os.getpid(), time.monotonic_ns(), next(_call_numbers)
