@@ -13,3 +13,11 @@ The reads are now left out only if the third write ended before the violating re
 two epochs, so the test's assertion was wrong for a run with a failover, which a starved judge causes
 without any fault. The test still requires a proof for every finding, and a positive margin for every
 finding whose operations are in one epoch. Its margin below 1 ms must now be positive too.
+
+## Replica observations hid stale reads
+
+The replay of that run's log gave 380 violations in place of 657. Since then, a message with a
+reference time had come to end the deferral of every begin, so that a probe's read became concurrent
+with the write before it. An observation needs only the running writes. With reads left deferred, the
+replay gives 616. The other 41 are lost to the begins of writes. Ending only the deferrals on the observed
+blocks could recover them, but the ordering stage does not decode a message's payload.

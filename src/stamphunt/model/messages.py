@@ -47,8 +47,8 @@ def encode_message(
 ) -> RecordArray:
     """Return the records of one append.
 
-    The message also follows every begin and end of a call before `reference_time`, which must
-    have been read from the reference clock before the append.
+    The message also follows every begin of a write and every end of a call before
+    `reference_time`, which must have been read from the reference clock before the append.
     """
     owner = make_control_record(RecordKind.MESSAGE, reference_time, message_type)
     owner["flags"] = FLAG_HAS_PAYLOAD

@@ -89,3 +89,15 @@ async def test_message_with_a_reference_time_follows_the_begin_of_a_running_writ
     while judge.ordered.stage.log_position < len(records):
         await judge.apply_records(chunk_length)
     assert [item[:2] for item in received] == [("read", [0, stamp])]
+
+
+@pytest.mark.parametrize("is_stale", [False, True])
+async def test_message_does_not_make_a_read_concurrent_with_the_previous_write(tmp_path, is_stale):
+    """The reference time is between the lower bound of the read and the upper one of the write."""
+    log = ScriptedLog()
+    old, new = log.hosts[0].add_write(5, 0.1, 0.2), log.hosts[0].add_write(5, 0.25, 0.3)
+    log.hosts[0].add_read(5, old if is_stale else new, 0.300001, 0.4)
+    log.appends.append(encode_message(MessageType.FAULT_UPDATE, "read", get_reference_time(0.3)))
+    judge = LogJudge(log.finish_log(1.0), tmp_path)
+    await judge.apply_records()
+    assert [item.kind for item in judge.violations] == [FindingKind.LOST_WRITE] * is_stale

@@ -76,11 +76,9 @@ def _is_deferred(event: np.void) -> bool:
 
 
 @subroutine
-def _concerns_all_blocks(event: np.void) -> bool:
-    """Such an event may end operations on any block, or be about what any block held."""
-    if event["kind"] == RecordKind.MESSAGE.value:
-        return bool(event["address"] != 0)  # its reference time
-    return bool(RecordKind.PREFILL_INTENT.value <= event["kind"] <= RecordKind.WRITER_FENCED.value)
+def _is_timed_message(event: np.void) -> bool:
+    """Such a message may hold a replica observation, which needs the running writes only."""
+    return bool(event["kind"] == RecordKind.MESSAGE.value and event["address"] != 0)
 
 
 @subroutine
@@ -109,7 +107,7 @@ def _defer_begins(events: RecordArray, order: Int64Array) -> Int64Array:
         return order
     links, buckets = np.empty(link_count, _LINK_DTYPE), np.full(_BUCKET_COUNT, _NONE)
     is_waiting, result = np.zeros(len(events), np.bool_), np.empty_like(order)
-    count = link_count = flushed_count = 0
+    count = link_count = flushed_count = write_flushed_count = 0
     for rank, index in enumerate(order):
         _prefetch_event(events, order, rank)
         event = events[index]
@@ -121,8 +119,14 @@ def _defer_begins(events: RecordArray, order: Int64Array) -> Int64Array:
                 buckets[bucket] = link_count
                 link_count += 1
             continue
-        if _concerns_all_blocks(event):
-            for waiting in order[flushed_count:rank]:
+        if _is_timed_message(event):
+            for waiting in order[write_flushed_count:rank]:
+                if is_waiting[waiting] and events[waiting]["kind"] != RecordKind.READ_BEGIN.value:
+                    result[count], is_waiting[waiting] = waiting, False
+                    count += 1
+            write_flushed_count = rank
+        elif RecordKind.PREFILL_INTENT.value <= event["kind"] <= RecordKind.WRITER_FENCED.value:
+            for waiting in order[flushed_count:rank]:  # it may end operations on any block
                 if is_waiting[waiting]:
                     result[count], is_waiting[waiting] = waiting, False
                     count += 1
