@@ -19,8 +19,7 @@ def test_own_count_is_synced_first_if_history_nodes_have_faults(
     synced_paths, context = [], Mock(machine_directory=tmp_path / "run", is_verify=False)
     context.name, context.spec.layout.directory, context.spec.continuation_index = "node", "id", 0
     context.spec.scenario.get_fault_actions.return_value = checker_actions
-    for name in "run", "state/stamphunt":
-        (tmp_path / name).mkdir(parents=True, exist_ok=True)
+    (tmp_path / "run").mkdir()
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
     monkeypatch.setattr(commit_marks, "SHARED_MEMORY_DIRECTORY", tmp_path)
     monkeypatch.setattr(os, "fdatasync", record_sync)

@@ -76,8 +76,9 @@ class CommitMark:
 def create_commit_marks(directory: Path, spec: RunSpec) -> None:
     with contextlib.suppress(OSError):
         for path in _get_directories(directory, spec):
-            path.mkdir(mode=0o700, exist_ok=True)
-        sync_directory(get_state_directory())
+            path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        for path in (get_state_directory(), get_state_directory().parent):
+            sync_directory(path)
 
 
 def remove_commit_marks(directory: Path, spec: RunSpec) -> None:
