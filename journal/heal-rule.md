@@ -36,6 +36,11 @@ the reference clock at once, and each subset that can be down had got its own re
   on single sources were not enough: `WorkBudget` now sheds whole passes.
 - The same testers found three wrong results by reading: a refused write superseded an obligation, a second wipe of one block was
   dropped as a duplicate, and a fault expired while a read waited for its watermark.
+- **The observer overloaded a slow store without cached reads,** and a correct run ended `pending` in 2 of 4 tries. It read each
+  block by itself, and retried every incomplete read four times per window, for 35 s. It now reads ranges, splits them only after a
+  media error, and backs off exponentially on an overdue block without a suspect. The run's checker CPU fell from 42-58 s to
+  32-37 s; without the observer it is 15-20 s. Three quarters of the sampled writes are still `not_read` there, because the
+  sample is too large for direct reads. It must follow the scanners' speed before the switch.
 - The closing probes have no measured times, so their positions can be seconds too early. The period ends before them.
 - Reading the log again from 321 records back stuck at the end of a journal segment.
 

@@ -2,6 +2,7 @@
 
 from stamphunt.audit.observer.schedule import ReadSchedule
 from stamphunt.judge.heal.records import BlockObservation
+from stamphunt.model.content import UNREADABLE
 from tests.support.heal_logs import ADDRESS, LOCATION, NEW, OLD, HealLog, convert_time
 
 STEP_SECONDS = 0.2
@@ -15,13 +16,13 @@ def create_schedule():
     return log, ReadSchedule(log.checker, round(STEP_SECONDS * 1e9))
 
 
-def list_read_times(schedule, start, end):
+def list_read_times(schedule, start, end, contents=STALE):
     times = []
     for step in range(round(start / STEP_SECONDS), round(end / STEP_SECONDS)):
         now = convert_time(step * STEP_SECONDS)
         schedule.update_faults()
         for watch in schedule.take_due_watches(now, now):
-            schedule.record_read(watch, BlockObservation(ADDRESS, LOCATION, STALE), now, False)
+            schedule.record_read(watch, BlockObservation(ADDRESS, LOCATION, contents), now, False)
             times.append(round(step * STEP_SECONDS, 1))
     return times
 
@@ -66,3 +67,14 @@ def test_flood_of_wrong_blocks_is_read_at_a_bounded_rate_and_sampled():
     times = (convert_time(20 + step / 100) for step in range(100))
     assert 1500 < sum(len(schedule.take_due_watches(now, 0)) for now in times) < 2600
     assert schedule.compute_missed_fraction() < 0.1
+
+
+def test_overdue_block_that_only_lacks_a_read_is_retried_with_an_exponential_backoff():
+    log, unread = HealLog(), (NEW, NEW, UNREADABLE)
+    log.write(1)
+    log.read(1.2, unread)
+    schedule = ReadSchedule(log.checker, round(STEP_SECONDS * 1e9))
+    times = list_read_times(schedule, 1.4, 60, unread)
+    assert 11 in times
+    assert len([time for time in times if time > 15]) <= 3
+    assert times[-1] > 20

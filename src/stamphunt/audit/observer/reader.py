@@ -83,7 +83,6 @@ class ScannerReader:
         cell_addresses, extent_blocks = addresses[cells // width], self._placement.index.geometry[0]
         is_first = np.diff(groups, prepend=-1) != 0
         is_range_start = is_first | (np.diff(cell_addresses, prepend=0) != 1)
-        is_range_start |= groups % 2 == 1  # so that a media error fails no neighbor
         for block_count in extent_blocks, self._range_blocks:
             is_range_start |= (cell_addresses & BLOCK_MASK) % block_count == 0
         starts = np.flatnonzero(is_range_start)

@@ -16,7 +16,8 @@ from stamphunt.model.content import UNREADABLE
 _BLOCK_INTERVAL = NANOSECONDS_PER_SECOND // 1500
 _MAX_BLOCKS_PER_PASS = 1024
 _FULL_SAMPLE_WATCHES = 8192
-_READS_PER_WINDOW = 4  # at least
+_READS_PER_WINDOW = 4  # at least, unless a block is overdue and only lacks a read
+_MAX_RETRY_DELAY = 60 * NANOSECONDS_PER_SECOND
 
 
 @dataclass(slots=True)
@@ -108,6 +109,9 @@ class ReadSchedule:
             delay = min(delay, latest if latest > 0 else -latest // 4)
         is_parked = not watch.is_due and not self._faulty_servers.isdisjoint(servers)
         watch.due_at = now + min(remaining if is_parked else delay, window // _READS_PER_WINDOW)
+        if since == NEVER and watch.unread_since < NEVER:
+            # Only a slow or silent scanner keeps it open, and retries must not keep that one slow.
+            watch.due_at = max(watch.due_at, now + min(-2 * remaining, _MAX_RETRY_DELAY))
         return watch.is_urgent or not is_parked
 
     def record_read(self, watch: Watch, found: BlockObservation, end: int, is_match: bool) -> bool:

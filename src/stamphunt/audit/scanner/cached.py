@@ -27,27 +27,43 @@ def read_cached_blocks(
     layout: Layout, reader: ReplicaReader, request: CachedReadRequest
 ) -> Int64Array:
     """Return the content IDs of the first ranges: as many as `request.max_seconds` allows."""
-    size, deadline = layout.block_size, time.monotonic() + request.max_seconds
+    deadline = time.monotonic() + request.max_seconds
     contents, end = np.full(int(request.counts.sum()), MISSING), 0
     keys = request.keys or [""] * len(request.counts)
     for address, count, key in zip(
         request.addresses.tolist(), request.counts.tolist(), keys, strict=True
     ):
         start, end = end, end + count
-        file_index, block = split_address(address)
-        offset = (block % request.extent_blocks if key else block) * size
-        try:
-            path = layout.get_path(file_index)
-            data = _read_bytes(reader, path, key, offset, count * size, request.may_flush)
-        except (OSError, ReplicaUnavailableError) as error:
-            is_damaged = request.may_flush and getattr(error, "errno", None) in MEDIA_ERRORS
-            contents[start:end] = MEDIA_ERROR if is_damaged else UNREADABLE
-        else:
-            buffer = np.frombuffer(bytearray(data), np.uint8, len(data) // size * size)
-            identify_range(buffer, size, layout.run_id, address, contents[start:end])
+        _read_range(layout, reader, request, key, address, contents[start:end])
         if time.monotonic() > deadline:
             break
     return contents[:end]
+
+
+def _read_range(
+    layout: Layout,
+    reader: ReplicaReader,
+    request: CachedReadRequest,
+    key: str,
+    address: int,
+    contents: Int64Array,
+) -> None:
+    """Fill `contents` for the blocks from `address` on. A media error fails no neighbor."""
+    size, (file_index, block) = layout.block_size, split_address(address)
+    offset = (block % request.extent_blocks if key else block) * size
+    try:
+        path = layout.get_path(file_index)
+        data = _read_bytes(reader, path, key, offset, len(contents) * size, request.may_flush)
+    except (OSError, ReplicaUnavailableError) as error:
+        is_damaged = request.may_flush and getattr(error, "errno", None) in MEDIA_ERRORS
+        if is_damaged and (half := len(contents) // 2):
+            _read_range(layout, reader, request, key, address, contents[:half])
+            _read_range(layout, reader, request, key, address + half, contents[half:])
+        else:
+            contents[:] = MEDIA_ERROR if is_damaged else UNREADABLE
+    else:
+        buffer = np.frombuffer(bytearray(data), np.uint8, len(data) // size * size)
+        identify_range(buffer, size, layout.run_id, address, contents)
 
 
 def _read_bytes(
