@@ -69,6 +69,18 @@ Three things failed:
 - `test_action_covers_only_the_script_damage_of_the_last_audit[repair_and_return-table-fail]`, on virtual
   time, showed a real bug: a repair that the last comparison saw did not end a waiver.
 
+## Failures of the first whole runs with the heal rule and the table of findings
+
+| Test | Cause | Change |
+|---|---|---|
+| Three of `test_crashed_directories.py` | A product bug that only a fresh state directory shows: nothing created it, so there were no durable commit marks | It is created |
+| `test_correct_store_passes[BriefMoves]` | The heal observer overloaded the store; see [heal-rule.md](heal-rule.md) | Reads by range, and a backoff |
+| `test_repair_during_the_run_ends_a_waiver` | The load overwrote the damaged block after 0.1 s. It was the last one that the server had missed, so no hold could exist yet | The test damages the first missed block. Its seed and assertions are unchanged |
+| `test_generated_cases_find_a_removed_fix[waive_for_any_fault]` | The function that it replaces had moved, so the fix was not removed | It replaces the function in its new module |
+| `test_further_damage_of_a_scripted_file_is_not_waived` | Its mock lacked the script's steps | Real evidence |
+
+At a load average of 390, four more tests failed on timeouts or judge lag, and a worker got a SIGTERM, probably from outside the suite.
+
 ## What was rejected
 
 - A scheduler that admits tests by their recorded CPU need. It would replace xdist's, and with tests

@@ -39,7 +39,7 @@ the reference clock at once, and each subset that can be down had got its own re
 - **The observer overloaded a slow store without cached reads,** and a correct run ended `pending` in 2 of 4 tries. It read each
   block by itself, and retried every incomplete read four times per window, for 35 s. It now reads ranges, splits them only after a
   media error, and backs off exponentially on an overdue block without a suspect. The run's checker CPU fell from 42-58 s to
-  32-37 s; without the observer it is 15-20 s. Three quarters of the sampled writes are still `not_read` there, because the
+  32-37 s on a busy machine; without the observer it is 15-20 s. Up to three quarters of the sampled writes are still `not_read`, because the
   sample is too large for direct reads. It must follow the scanners' speed before the switch.
 - The closing probes have no measured times, so their positions can be seconds too early. The period ends before them.
 - Reading the log again from 321 records back stuck at the end of a journal segment.
@@ -112,6 +112,8 @@ Known gaps of the accounts:
 
 - With windows of seconds, most correct runs with faults of the checker exceed 1% unobserved. One unobserved block makes its fault
   unobserved, and a paused scanner or client host causes hundreds. The budget adds to that on an overloaded machine.
+- **A false violation** in 1 of 12 runs of `test_correct_store_passes[BriefMoves]`, whose unversioned copy is away during 70% of the
+  reads. The rule asks for eight such reads, and the old path for 32.
 - Faults during the prefill have no obligation.
 - The results of all faults stay in the checkpoint, about 60 bytes each.
 - A fault whose end the coordinator logs after its deadline gets no sample, so it is unobserved even if all missed writes were met.

@@ -21,7 +21,10 @@ REPAIR_DELAY = 4.0
 
 
 def corrupt_copy_at_restart(is_repaired, returns):
-    """The restart corrupts the last block that was written to the server while it was down."""
+    """The restart corrupts the first block that was written to the server while it was down.
+
+    The load may still overwrite the last ones, before a hold of them has reached the relays.
+    """
     write_block, run_hook = SimulatedSession._write_block, SimulatedStore.run_hook
     run_follow_up, blocks = SimulatedRun._run_follow_up, []
 
@@ -31,12 +34,12 @@ def corrupt_copy_at_restart(is_repaired, returns):
         write_block(session, call, group, block, page)
 
     def corrupt_copy():
-        group, block = blocks[-1]
+        group, block = blocks[0]
         change = methodcaller("write_bytes", block * PAGE_SIZE + 100, b"corrupt")
         group.change_copy(SERVER, methodcaller("change_file", group.name, change))
 
     def repair_copy():
-        group, _ = blocks[-1]
+        group, _ = blocks[0]
         group.change_copy(SERVER, lambda _: group.expected)
 
     def run_hook_and_corrupt(store, name, server):

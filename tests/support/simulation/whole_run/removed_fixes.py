@@ -12,7 +12,7 @@ from stamphunt.audit.files.recheck import ScriptRecheckQueue
 from stamphunt.audit.scheduler.file_gate import FileGate
 from stamphunt.coordinator.load import LoadDriver
 from stamphunt.coordinator.steps import StepRunner
-from stamphunt.findings import waivers
+from stamphunt.findings import attribution
 from stamphunt.judge.block_index.sorted_index import SortedIndex
 from stamphunt.judge.files import bounds
 from stamphunt.judge.files.fault_scope import overlaps_any
@@ -82,7 +82,7 @@ def waive_for_any_fault():
         apply_event(health, event)
 
     ReplicaSetHealth.apply_event = apply_and_record
-    waivers.list_possible_causes = lambda _: events
+    attribution.list_possible_causes = lambda _: events
 
 
 def report_file_copies_without_heal_window():
