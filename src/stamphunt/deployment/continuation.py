@@ -148,6 +148,11 @@ def verify_earlier_files(
         _check_not_failed(earlier_directory, resumed_results=results.resolve())
         if is_shared and _has_same_settings(earlier_directory, directory):
             _redirect_results(results, files.create_verification_path(earlier_directory))
+        elif (refused := earlier_directory / output_files.REFUSED_VERIFY_DIRECTORY).exists():
+            raise ConfigurationError(
+                f"{refused} has findings that count once the owner record is readable, and their "
+                f"damage may have been repaired; run `stamphunt verify {earlier_directory}` first"
+            )
         verdict = _run_verification(directory, cluster_file, host_config)
         if verdict is None:
             raise ConfigurationError(

@@ -4,10 +4,12 @@ import errno
 import json
 import shutil
 import subprocess
+import tomllib
 from copy import deepcopy
 
 import pytest
 
+from benchmarks.support.scenarios import format_scenario
 from stamphunt.model.layout import split_address
 from stamphunt.model.output_files import OWNER_TOKENS_FILE
 from stamphunt.runtime.run_directory import read_spec
@@ -82,9 +84,9 @@ def replace_with_copy(directory):
 
 
 @pytest.mark.parametrize("is_corrupt", [True, False])
-@pytest.mark.parametrize("is_continued", [False, True], ids=["verify", "continue"])
+@pytest.mark.parametrize("follow_up", ["verify", "continue", "changed_contract"])
 def test_findings_of_a_refused_verification_count_once_the_owner_record_is_readable(
-    tmp_path, is_continued, is_corrupt
+    tmp_path, follow_up, is_corrupt
 ):
     store = RepairingStore()
     with start_run(tmp_path, store) as run:
@@ -102,7 +104,14 @@ def test_findings_of_a_refused_verification_count_once_the_owner_record_is_reada
         store.unreadable_blocks = ()
         (scenario_path,) = tmp_path.glob("*.toml")
         options = "--continue-from", copy, "--output-directory", tmp_path / "second"
-        command = ("run", scenario_path, *options) if is_continued else ("verify", copy)
+        command = ("verify", copy) if follow_up == "verify" else ("run", scenario_path, *options)
+        if follow_up == "changed_contract":
+            settings = tomllib.loads(scenario_path.read_text())
+            settings.setdefault("contract", {})["heal_window"] = "4s"
+            scenario_path.write_text(format_scenario(settings))
+            if is_corrupt:
+                assert_exit_code(run, REFUSAL_EXIT_CODE, *command)
+                command = "verify", copy
         assert_exit_code(run, FAIL_EXIT_CODE * is_corrupt, *command)
 
 
