@@ -51,6 +51,16 @@ def call_fallocate(descriptor: int, mode: int, offset: int, length: int) -> None
     call_libc("fallocate", descriptor, mode, ctypes.c_int64(offset), ctypes.c_int64(length))
 
 
+def read_range(descriptor: int, offset: int, length: int) -> bytes:
+    """Return fewer than `length` bytes only at the end of the file, never before a failed page."""
+    data = b""
+    while len(data) < length and (
+        part := os.pread(descriptor, length - len(data), offset + len(data))
+    ):
+        data += part
+    return data
+
+
 class File:
     def __init__(self, disk: "Disk", descriptor: int) -> None:
         self._disk = disk

@@ -9,6 +9,7 @@ from pathlib import Path
 from stamphunt.model.arrays import ByteArray
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.run import RunSpec
+from stamphunt.runtime.disk import read_range
 from stamphunt.targets.mount_table import is_mount_point
 from stamphunt.targets.protocol import PAGE_SIZE, ReplicaUnavailableError
 
@@ -101,7 +102,7 @@ def read_cached_range(path: str | Path, offset: int, length: int) -> bytes:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
-        return os.pread(descriptor, length, offset)
+        return read_range(descriptor, offset, length)
     finally:
         os.close(descriptor)
 

@@ -7,7 +7,13 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from stamphunt.runtime.call_pool import CallPool
-from stamphunt.runtime.disk import FALLOC_FL_KEEP_SIZE, call_fallocate, punch_hole, sync_directory
+from stamphunt.runtime.disk import (
+    FALLOC_FL_KEEP_SIZE,
+    call_fallocate,
+    punch_hole,
+    read_range,
+    sync_directory,
+)
 from stamphunt.runtime.libc import copy_file_range
 from stamphunt.targets.mount_point import MountPoint
 from stamphunt.targets.protocol import PAGE_SIZE, allocate_buffer
@@ -186,12 +192,7 @@ def _translate_read_error() -> Iterator[None]:
 
 @_translate_read_error()
 def _read_range(descriptor: int, offset: int, length: int) -> bytes:
-    data = b""
-    while len(data) < length and (
-        part := os.pread(descriptor, length - len(data), offset + len(data))
-    ):
-        data += part
-    return data
+    return read_range(descriptor, offset, length)
 
 
 @_translate_read_error()
