@@ -114,6 +114,7 @@ def test_probes_catch_a_stale_window_of_one_millisecond(tmp_path):
     assert all(proofs)
     # A starved reference clock fails over, and a margin between two epochs is reported as 0.
     for finding, proof in zip(findings, proofs, strict=True):
-        assert proof["margin_seconds"] > 0 or count_epochs(finding) > 1, finding["summary"]
+        margin = proof["margin_seconds"]
+        assert margin > 0 or (margin == 0 and count_epochs(finding) > 1), finding["summary"]
     margins = [item["margin_seconds"] for item in proofs if item["basis"] == "same_clock"]
     assert 0 < min(margins) < 0.001

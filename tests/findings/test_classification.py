@@ -198,7 +198,10 @@ def test_finding_names_no_older_write_that_another_stale_read_returned():
 
 @pytest.mark.parametrize("kind", [FindingKind.LOST_WRITE, FindingKind.REPLICA_MISMATCH])
 @pytest.mark.parametrize(("begin", "is_overlapping"), [(2, True), (5, False)])
-def test_read_of_an_overlapping_unknown_write_proves_no_loss(kind, begin, is_overlapping):
+@pytest.mark.parametrize("are_all_read", [False, True])
+def test_read_of_an_overlapping_unknown_write_proves_no_loss(
+    kind, begin, is_overlapping, are_all_read
+):
     """All replicas hold OLD. With one unreachable, that is a mismatch that may be lost."""
     writes = [make_write(OLD, 1, 4), make_write(NEW, begin, 6, "unknown", fence=7)]
     violation = Violation(position=20, address=0, kind=kind, content=OLD, expected=[NEW])
@@ -210,7 +213,7 @@ def test_read_of_an_overlapping_unknown_write_proves_no_loss(kind, begin, is_ove
         may_be_lost=kind == FindingKind.REPLICA_MISMATCH,
     )
     finding.replicas = [describe_replica(LAYOUT, finding, name, *STALE, b"") for name in "abc"]
-    if finding.may_be_lost:
+    if finding.may_be_lost and not are_all_read:
         finding.replicas[0].state = "unreachable"
     refine_finding(finding)
     expected = ("stale_read", "unknown") if is_overlapping else (kind, "stored_bytes")
