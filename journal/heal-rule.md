@@ -75,6 +75,10 @@ last at the first second that the check counts.
 
 The last run with the rule was `inconclusive`, for 21 s of stalls. Its twin had 18 s.
 
+`python -m benchmarks.whole_run rated --duration 20s` ran alternately on an idle machine with 32 cores. Block writes per checker
+CPU-second fell from 11,704, 13,185 and 13,062 at 2d096e4 to 9,345, 10,184 and 11,434 at 465a66d: by 22% in the median. The rate and the
+time to the verdict are unchanged. That buys the accounts, and every sampled write is read twice until the old path is deleted.
+
 `python -m benchmarks.heal_rule` models one shard of 400 servers at 20,000 writes per second with 40 servers down. Before the
 caps it took 183 ms of CPU per second, with 27,250 open obligations, 3.7 MB of state and 84 kB/s of log. That is near the budget
 of 15%, and no real run of that size was made.
