@@ -124,6 +124,28 @@ def test_silent_machine_is_unreachable_within_the_stated_time(simulate, delay):
     simulate(check_machines)
 
 
+@pytest.mark.parametrize(("action", "max_error_seconds"), [("unreachable", 5.0), ("crash", 0.5)])
+def test_earliest_end_of_a_long_outage_is_close_to_its_true_end(
+    simulate, action, max_error_seconds
+):
+    """The last failed request and the first successful one can each take a timeout."""
+
+    async def check_machines(machines):
+        if action == "crash":
+            machines.change_report(2, crashes={"server-2": Crash(1, "killed", is_down=True)})
+            await asyncio.sleep(60)
+            machines.change_report(2, crashes={"server-2": Crash(1, "killed", is_down=False)})
+        else:
+            await machines.cut_link(60)
+        true_end = machines.timeline.get_time()
+        await asyncio.sleep(10)
+        assert machines.list_events() == [(action, 2, False)]
+        [times] = machines.timeline.times.values()
+        assert true_end - max_error_seconds <= times.earliest_end <= true_end
+
+    simulate(check_machines)
+
+
 def test_restart_between_two_heartbeats_is_a_crash(simulate):
     async def check_machines(machines):
         machines.fabric.networks["agent-1"].shut_down(notify_peers=True)

@@ -52,6 +52,6 @@ async def record_external_fault(
     open_events = [event for event in events if event.end_seconds is None]
     if ended or not open_events:
         return await timeline.update_event((ended or events)[-1].id)
-    return await timeline.update_event(
-        open_events[0].id, end_seconds=timeline.get_time(), end_request_id=request.request_id
-    )
+    event_id, now = open_events[0].id, timeline.get_time()
+    timeline.times[event_id].earliest_end = now
+    return await timeline.update_event(event_id, end_seconds=now, end_request_id=request.request_id)

@@ -19,7 +19,7 @@ from msgspec import Struct
 
 from stamphunt.agent import protocol
 from stamphunt.agent.processes import Process, get_machine_index, list_processes
-from stamphunt.agent.protocol import AgentReport, CpuUsage, Heartbeat
+from stamphunt.agent.protocol import AgentReport, CpuUsage, Crash, Heartbeat
 from stamphunt.clock.samples import MAX_DRIFT
 from stamphunt.coordinator.contact_gaps import ContactGaps
 from stamphunt.coordinator.machine_reports import MachineReports, StallBounds
@@ -343,6 +343,8 @@ class MachineMonitor:
                 if not is_undecided or nodes <= self._open_events.keys():
                     event_ids = self._check_contact(index, state, "") if nodes else []
                     event_ids += self._begin_events(index, "unreachable", nodes, silent_seconds)
+                    if not is_undecided:
+                        self._extend_outages(nodes, request.sent_seconds)
                     outage_ids = self._list_server_events(nodes)
                     polls.put_nowait(_MachinePoll(event_ids, state, fetches, False, outage_ids))
                     fetches, silent_seconds = [], math.inf
@@ -364,6 +366,9 @@ class MachineMonitor:
             self._record_stalls(index, state, report, outage_seconds)
             lasting = cut_off if not index and not report.contact_token else set()
             event_ids += self._apply_report(index, state, report, restarted, lasting)
+            self._extend_outages(
+                lasting | self._list_down_nodes(index, report), request.sent_seconds
+            )
             self.reports.apply_report(index, request, report, now)
             event_ids += self._contact_gaps.apply_poll(index, has_gap=False)  # for new events
             counts = {name: crash.count for name, crash in report.crashes.items()}
@@ -447,10 +452,7 @@ class MachineMonitor:
         earlier_counts = previous.crash_counts if previous.incarnation == report.incarnation else {}
         for name, crash in report.crashes.items():
             if crash.is_down or earlier_counts.get(name) != crash.count:
-                if crash.node:
-                    nodes = self._nodes[index] & {crash.node}
-                else:
-                    nodes = self._get_dependent_nodes(index, name)
+                nodes = self._get_dependent_nodes(index, name, crash)
                 affected |= nodes
                 action = "metadata_outage" if name == METADATA_PROCESS else "crash"
                 process = self._processes.get(name)
@@ -476,7 +478,24 @@ class MachineMonitor:
             stopped.add(("coordinator", 0))  # scripts outlive it by their lease
         return self._nodes[index] & stopped if is_resumed else set(self._nodes[index])
 
-    def _get_dependent_nodes(self, machine_index: int, process_name: str) -> set[_Node]:
+    def _list_down_nodes(self, index: int, report: AgentReport) -> set[_Node]:
+        return {
+            node
+            for name, crash in report.crashes.items()
+            if crash.is_down
+            for node in self._get_dependent_nodes(index, name, crash)
+        }
+
+    def _extend_outages(self, nodes: set[_Node], seconds: float) -> None:
+        """Record that the open outages of `nodes` have not ended before `seconds`."""
+        for node in nodes:
+            self._timeline.times[self._open_events[node]].earliest_end = seconds
+
+    def _get_dependent_nodes(
+        self, machine_index: int, process_name: str, crash: Crash
+    ) -> set[_Node]:
+        if crash.node:
+            return self._nodes[machine_index] & {crash.node}
         if process_name == METADATA_PROCESS:
             return self._nodes[machine_index] & self._own_servers
         process = self._processes[process_name]
