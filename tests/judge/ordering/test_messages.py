@@ -7,6 +7,7 @@ from stamphunt.findings.pair_set import PairSet
 from stamphunt.judge.operation_index.operations import OperationFinder
 from stamphunt.model.findings import FindingKind
 from stamphunt.model.messages import MessageType, encode_message
+from stamphunt.model.records import RecordKind
 from tests.support.ordering_logs import LAYOUT, LogJudge, ScriptedLog, get_reference_time
 
 VALUES = ["before", "x" * 5000, "after"]
@@ -103,7 +104,6 @@ async def test_message_does_not_make_a_read_concurrent_with_the_previous_write(t
     assert [item.kind for item in judge.violations] == [FindingKind.LOST_WRITE] * is_stale
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a message ends the deferral of every write")
 async def test_message_does_not_make_two_writes_of_one_host_concurrent(tmp_path):
     log = ScriptedLog()
     old = log.hosts[0].add_write(5, 0.25, 0.3)
@@ -113,3 +113,26 @@ async def test_message_does_not_make_two_writes_of_one_host_concurrent(tmp_path)
     judge = LogJudge(log.finish_log(1.0), tmp_path)
     await judge.apply_records()
     assert [item.kind for item in judge.violations] == [FindingKind.LOST_WRITE]
+
+
+@pytest.mark.parametrize("chunk_length", [1, 7, 1000])
+async def test_messages_wait_in_order_for_the_begin_of_a_write(tmp_path, chunk_length):
+    """The watermark passes both messages before it passes the event that releases the begin."""
+    log = ScriptedLog()
+    host = log.hosts[0]
+    old, new = host.add_write(5, 0.25, 0.3), host.plan_write(5)
+    log.appends.append(encode_message(MessageType.OBSERVATION, VALUES[1], get_reference_time(0.3)))
+    log.appends.append(encode_message(MessageType.FAULT_UPDATE, VALUES[2]))
+    host.add_record(RecordKind.WRITE_STARTED, 5, new, 0.300001, 0.5)
+    host.ship_records(0.55)
+    for seconds in 0.4, 0.6:
+        log.hosts[1].ship_records(seconds)
+    host.add_write(5, 0.300001, 0.7, new)
+    records = log.finish_log(1.0)
+    judge, received = LogJudge(records, tmp_path), []
+    while judge.ordered.stage.log_position < len(records):
+        record_messages(judge, received)
+        await judge.apply_records(chunk_length)
+        judge.restore_checkpoint()
+    assert [item[:2] for item in received] == [(value, [old, new]) for value in VALUES[1:]]
+    assert judge.get_legal_stamps(5) == [new]

@@ -3,6 +3,9 @@
 Sorting by bounds alone would make two calls concurrent that one machine issued back to back. So a
 begin event with a clock is deferred until an end event on one of its blocks is not known to
 precede it: an event of another clock, or one with a later local time, such as its own end.
+
+A message may hold a replica observation, so it must follow the begin of every running write. It is
+deferred behind those begins, because to release them early would cost their order.
 """
 
 from typing import NamedTuple
@@ -76,12 +79,6 @@ def _is_deferred(event: np.void) -> bool:
 
 
 @subroutine
-def _is_timed_message(event: np.void) -> bool:
-    """Such a message may hold a replica observation, which needs the running writes only."""
-    return bool(event["kind"] == RecordKind.MESSAGE.value and event["address"] != 0)
-
-
-@subroutine
 def _get_groups(event: np.void) -> range:
     last_address = event["address"] + max(np.int64(event["count"]), 1) - 1
     return range(event["address"] >> _GROUP_SHIFT, (last_address >> _GROUP_SHIFT) + 1)
@@ -97,6 +94,25 @@ def _must_precede(begin: np.void, end: np.void) -> bool:
     return bool(shares_block and not is_later)
 
 
+@subroutine
+def _release_messages(
+    events: RecordArray, order: Int64Array, is_waiting: BoolArray, result: Int64Array
+) -> tuple[int, int]:
+    """Move the waiting messages of `order` to `result`, up to the first waiting begin of a write.
+
+    Return the rank of that begin, or the length of `order`, and the number of moved events.
+    """
+    count = 0
+    for rank in range(len(order)):
+        index = order[rank]
+        if is_waiting[index] and events[index]["kind"] != RecordKind.READ_BEGIN.value:
+            if _is_deferred(events[index]):
+                return rank, count
+            result[count], is_waiting[index] = index, False
+            count += 1
+    return len(order), count
+
+
 @concurrent_kernel
 def _defer_begins(events: RecordArray, order: Int64Array) -> Int64Array:
     """Return `order` with the deferred events moved, and without those that no end requires yet."""
@@ -107,10 +123,13 @@ def _defer_begins(events: RecordArray, order: Int64Array) -> Int64Array:
         return order
     links, buckets = np.empty(link_count, _LINK_DTYPE), np.full(_BUCKET_COUNT, _NONE)
     is_waiting, result = np.zeros(len(events), np.bool_), np.empty_like(order)
-    count = link_count = flushed_count = write_flushed_count = 0
+    count = link_count = flushed_count = message_rank = 0
+    is_message = False
     for rank, index in enumerate(order):
         _prefetch_event(events, order, rank)
         event = events[index]
+        if event["kind"] != RecordKind.PAYLOAD.value:
+            is_message = event["kind"] == RecordKind.MESSAGE.value
         if _is_deferred(event):
             is_waiting[index] = True
             for group in _get_groups(event):
@@ -119,12 +138,8 @@ def _defer_begins(events: RecordArray, order: Int64Array) -> Int64Array:
                 buckets[bucket] = link_count
                 link_count += 1
             continue
-        if _is_timed_message(event):
-            for waiting in order[write_flushed_count:rank]:
-                if is_waiting[waiting] and events[waiting]["kind"] != RecordKind.READ_BEGIN.value:
-                    result[count], is_waiting[waiting] = waiting, False
-                    count += 1
-            write_flushed_count = rank
+        if is_message:
+            is_waiting[index] = True
         elif RecordKind.PREFILL_INTENT.value <= event["kind"] <= RecordKind.WRITER_FENCED.value:
             for waiting in order[flushed_count:rank]:  # it may end operations on any block
                 if is_waiting[waiting]:
@@ -149,8 +164,12 @@ def _defer_begins(events: RecordArray, order: Int64Array) -> Int64Array:
                     else:
                         links[previous]["next"] = link["next"]
                     current = link["next"]
-        result[count] = index
-        count += 1
+        ranks = order[message_rank : rank + 1]
+        rank_count, moved_count = _release_messages(events, ranks, is_waiting, result[count:])
+        message_rank, count = message_rank + rank_count, count + moved_count
+        if not is_message:
+            result[count] = index
+            count += 1
     return result[:count]
 
 
