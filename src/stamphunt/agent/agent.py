@@ -7,6 +7,7 @@ from functools import cache
 from typing import Any
 
 from stamphunt.agent import protocol
+from stamphunt.agent.event_hooks import register_event_hooks
 from stamphunt.agent.metadata_monitor import MetadataMonitor, OutageCounter, RollbackMonitor
 from stamphunt.agent.processes import Process
 from stamphunt.agent.reporter import AgentReporter
@@ -47,6 +48,7 @@ async def serve_machine(
     contact_monitor = MetadataMonitor(context.metadata)
     rollback_monitor = RollbackMonitor(context)
     stall_monitor = StallMonitor(context.spec.contract.heal_window)
+    register_event_hooks(context, host_config)
     _register_handlers(
         context,
         supervisor,

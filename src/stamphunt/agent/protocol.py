@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from stamphunt.model.run_events import RunEvent
 from stamphunt.model.sides import Node
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.transport.method import Method
@@ -75,12 +76,16 @@ SELECT_DEAD_WRITERS: Method[list[int], list[int]] = Method(
 STOP_CLIENTS: Method[None, None] = Method("agent.stop_clients", None, None)
 # The request is a byte offset. An empty reply is the end.
 READ_INJECTIONS: Method[int, bytes] = Method("agent.read_injections", int, bytes)
+# These two return the hook's error, or an empty string. The second takes a directory name.
+NOTIFY_OWNER: Method[RunEvent, str] = Method("agent.notify_owner", RunEvent, str)
+COLLECT_LOGS: Method[str, str] = Method("agent.collect_logs", str, str)
 RECORD_FAULT: Method[FaultRequest, FaultEvent] = Method(
     "coordinator.record_fault", FaultRequest, FaultEvent
 )
 
 HEARTBEAT_INTERVAL_SECONDS = 1.0
 AGENT_TIMEOUT_SECONDS = 3.0
+EVENT_HOOK_TIMEOUT_SECONDS = 60.0
 # A machine can be away for this long without an entry in the fault timeline.
 MAX_UNNOTICED_OUTAGE_SECONDS = 3.5
 

@@ -10,6 +10,7 @@ from stamphunt.coordinator.early_stop import SKIPPED_REASON, end_faults, is_step
 from stamphunt.coordinator.ended_load import announce_end_of_load
 from stamphunt.coordinator.evidence import EvidenceCollector
 from stamphunt.coordinator.external_faults import record_external_fault
+from stamphunt.coordinator.notifier import Notifier
 from stamphunt.coordinator.phases import (
     Activity,
     Job,
@@ -32,6 +33,7 @@ from stamphunt.model.evidence import DrainEvidence
 from stamphunt.model.output_files import HEARTBEAT_VERSION_FILE, STATE_VERSION_FILE
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.run_directory import read_verdict
 from stamphunt.targets.registry import list_store_services
 
 logger = logging.getLogger(__name__)
@@ -65,14 +67,22 @@ class Coordinator:
             return
         services = self._timeline.run(), self._components.monitor.run(), self._publisher.run()
         endings = [self._components.injector.end_undone_events()] if self._is_verify else []
+        ledger, add_warning = self._components.collector.ledger, self._add_warning
+        notifier = Notifier(self._context, self._timeline, ledger, add_warning)
+        notifying = [] if self._is_verify else [notifier.run()]
         async with (
             run_in_background(*services, *endings, self._rollback_detector.run()),
-            run_in_background(self._components.files.save_expired_calls()),
+            run_in_background(self._components.files.save_expired_calls(), *notifying),
             asyncio.TaskGroup() as group,
         ):
             while step := self._machine.step:
                 await self._run_step(step, group)
             self._update_activities(group)
+            if notifying and self._files.has_final_verdict():
+                await notifier.announce_verdict(read_verdict(self._files.directory))
+
+    def _add_warning(self, text: str) -> None:
+        self._machine.warnings.append(text)
 
     async def _load_run(self) -> None:
         context = self._context

@@ -18,6 +18,7 @@ from stamphunt.coordinator.status import (
     compute_timings,
     create_verdict,
 )
+from stamphunt.coordinator.status_metrics import collect_status_metrics
 from stamphunt.coordinator.warnings import (
     describe_lost_hosts,
     describe_paused_load,
@@ -75,11 +76,12 @@ class Publisher:
         self._findings_lock = asyncio.Lock()
         self._written_groups: list[FindingGroup] = []
         self._template = create_verdict(self._spec)
-        self._status = self._template
+        self._status = self._full_status = self._template
         self._is_final = asyncio.Event()
         self.prefill_fraction = 0.0
         self.audit_progress = components.auditor.get_progress()  # as of the last status
         metrics = components.context.metrics
+        metrics.add_collector(lambda: collect_status_metrics(self._full_status))
         metrics.add_counter(
             "findings", "Findings, waived ones included", lambda: self._ledger.count
         )
@@ -110,7 +112,8 @@ class Publisher:
         events = timeline.get_latest_events(_MAX_LISTED_ITEMS)
         faults = FaultEvidence(effective_count=timeline.effective_count)
         evidence = self._build_evidence(None if self._machine.job == "verify" else faults)
-        status = shorten_lists(self._build_verdict(evidence, events))
+        self._full_status = self._build_verdict(evidence, events)
+        status = shorten_lists(self._full_status)
         if status.verdict == "fail" and self._status.verdict != "fail":
             await self._update_findings_file()  # `status.json` does not survive a power loss
         if not self._is_final.is_set():
@@ -146,6 +149,7 @@ class Publisher:
         self._files.release_space()
         self._files.write_evidence(evidence)
         self._files.write_verdict(verdict)
+        self._full_status = verdict
         self._files.reserve_space()  # for the reports, which follow the archive
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_SHARED_VERDICT_TIMEOUT_SECONDS):

@@ -36,6 +36,7 @@ _PACKED_NAMES = (
     names.STORE_DESCRIPTION_FILE,
     names.MINIMAL_FILE,
     names.LOGS_DIRECTORY,
+    names.STORE_LOGS_DIRECTORY,
 )
 _ROOT_NAME = Path("bundle")
 
@@ -78,9 +79,9 @@ def write_bundle(directory: Path, path: Path, host_config: HostConfig) -> list[s
             raise ConfigurationError(f"--output = {path}: expected a file in an existing directory")
         if path.is_file() and path.stat().st_size and not tarfile.is_tarfile(path):
             raise ConfigurationError(f"--output = {path}: the file exists, and is not an archive")
-        (generated / "store-logs").mkdir(parents=True)
+        (generated / names.STORE_LOGS_DIRECTORY).mkdir(parents=True)
         try:
-            host_config.collect_logs(generated / "store-logs")
+            host_config.collect_logs(generated / names.STORE_LOGS_DIRECTORY)
         except FaultError as error:
             warnings.append(f"the store's logs may be incomplete: {error}")
         with tarfile.open(Path(temporary, "archive"), "w:gz", compresslevel=6) as archive:

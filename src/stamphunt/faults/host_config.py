@@ -13,6 +13,7 @@ from stamphunt.faults.protocol import FaultError
 from stamphunt.model.fault_settings import Damage, PermanentDamage
 from stamphunt.model.roles import Role
 from stamphunt.model.run import RunSpec
+from stamphunt.model.run_events import RunEvent
 from stamphunt.model.toml_file import load_toml
 from stamphunt.targets.registry import load_adapter
 
@@ -85,7 +86,8 @@ class _HostFile(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     metadata: dict[str, HookTable] = {}  # the nodes of the store's metadata service, by name
     mounts: dict[str, HookTable] = {}  # FUSE daemons or gateways, by mount point or host index
     network: NetworkTable | None = None  # replaces nftables for the nodes that stamphunt runs
-    collect_logs: Command | None = None  # for `stamphunt bundle`
+    collect_logs: Command | None = None  # at a signature's first finding, and for `bundle`
+    on_event: Command | None = None
     describe_store: Command | None = None  # prints the store's version and configuration
 
 
@@ -201,17 +203,35 @@ class HostConfig:
         }
         return HookTable(**values)
 
-    def collect_logs(self, output_directory: Path) -> bool:
+    def collect_logs(self, output_directory: Path, timeout_seconds: float = 600.0) -> bool:
         """Run the `collect_logs` hook. Return False if there is none. Raises FaultError."""
         if (command := self.content.collect_logs) is not None:
             variables = {"STAMPHUNT_OUTPUT_DIRECTORY": str(output_directory.absolute())}
             run_command(
                 command,
                 label="hook collect_logs",
+                timeout_seconds=timeout_seconds,
                 variables=variables,
                 directory=self._get_directory(),
             )
         return command is not None
+
+    def notify_owner(self, spec: RunSpec, event: RunEvent, timeout_seconds: float) -> None:
+        """Run the `on_event` hook, if there is one. Raises FaultError."""
+        if (command := self.content.on_event) is not None:
+            run_command(
+                command,
+                label="hook on_event",
+                timeout_seconds=timeout_seconds,
+                variables={
+                    "STAMPHUNT_EVENT": event.type,
+                    "STAMPHUNT_MESSAGE": event.message,
+                    "STAMPHUNT_VERDICT": event.verdict,
+                    "STAMPHUNT_WAIVED": str(event.is_waived).lower(),
+                    "STAMPHUNT_RUN_ID": f"{spec.layout.run_id:016x}",
+                },
+                directory=self._get_directory(),
+            )
 
     def describe_store(self) -> str | None:
         """Return the output of the `describe_store` hook, if there is one."""

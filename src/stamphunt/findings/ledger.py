@@ -18,6 +18,7 @@ from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.findings import Finding, FindingGroup, FindingKind, FindingSource
 from stamphunt.model.layout import FILE_SHIFT, Layout
 from stamphunt.model.scenario import Waiver
+from stamphunt.model.signature import Signature
 from stamphunt.runtime.disk import sync_directory
 
 HEALABLE_KINDS = (
@@ -106,6 +107,16 @@ class FindingLedger:
             structs.replace(finding, waiver=self._get_reason(cause))
             for finding, cause, _ in self._samples.values()
         ]
+
+    def get_first_findings(self) -> dict[tuple[Signature, bool], Finding]:
+        """Return the first sampled finding of each signature, by whether it is waived."""
+        firsts: dict[SampleClass, _Sample] = {}
+        for sample in self._samples.values():
+            firsts.setdefault(sample.sample_class, sample)
+        return {
+            (sample_class.signature, self._get_reason(cause) is not None): finding
+            for finding, cause, sample_class in reversed(firsts.values())
+        }
 
     def has_final_failure(self) -> bool:
         """Return whether a finding is unwaived, and no waived one can replace it."""

@@ -45,6 +45,7 @@ VERIFY_NOTES_DIRECTORY = f"{VERIFY_DIRECTORY}/notes"  # a verification does not 
 REFUSED_VERIFY_DIRECTORY = "refused-verify"
 MINIMIZE_DIRECTORY = "minimize"
 LOGS_DIRECTORY = "logs"
+STORE_LOGS_DIRECTORY = "store-logs"
 NODES_DIRECTORY = "nodes"
 FAULTS_DIRECTORY = "faults"
 SPOOLS_DIRECTORY = "spools"

@@ -34,6 +34,7 @@ class Metrics:
 
     def __init__(self) -> None:
         self._sources: dict[str, tuple[_Family, str, Callable[[], float]]] = {}
+        self._collectors: list[Callable[[], Iterator[Metric]]] = []
 
     def add_counter(self, name: str, description: str, get_value: Callable[[], float]) -> None:
         self._sources[name] = CounterMetricFamily, description, get_value
@@ -41,7 +42,13 @@ class Metrics:
     def add_gauge(self, name: str, description: str, get_value: Callable[[], float]) -> None:
         self._sources[name] = GaugeMetricFamily, description, get_value
 
+    def add_collector(self, collect: Callable[[], Iterator[Metric]]) -> None:
+        """For metrics with labels."""
+        self._collectors.append(collect)
+
     def collect(self) -> Iterator[Metric]:
+        for collect in self._collectors:
+            yield from collect()
         for name, (family, description, get_value) in list(self._sources.items()):
             yield family(f"stamphunt_{name}", description, value=float(get_value()))
         requests = CounterMetricFamily("stamphunt_requests", "Received RPCs", labels=["method"])
