@@ -30,7 +30,7 @@ def test_owner_learns_of_a_finding_while_the_load_runs(tmp_path):
     (tmp_path / "hooks.toml").write_text(HOOKS)
     (tmp_path / "store.log").write_text("before the rotation")
     events_path = tmp_path / "events.txt"
-    arguments = "--bug=torn_write=0.02", "--host-config", tmp_path / "hooks.toml"
+    arguments = "--bug=torn_write=0.002", "--host-config", tmp_path / "hooks.toml"
     with Run(tmp_path).start_scenario({"duration": "1h"}, *arguments) as run:
         wait_until(events_path.exists)
         wait_until(
@@ -39,9 +39,13 @@ def test_owner_learns_of_a_finding_while_the_load_runs(tmp_path):
         (tmp_path / "store.log").write_text("after the rotation")
         run.wait_for_status(lambda status: status["verdict"] == "fail" and status["sample"])
         metrics = scrape_coordinator(run)
+        report_path = run.directory / "report.html"
+        wait_until(lambda: report_path.exists() and 'id="incidents"' in report_path.read_text())
+        assert "So far, at 0:" in report_path.read_text()
         run_stamphunt("finish", run.directory, exit_code=1)
         run.process.wait()
 
+    assert "So far" not in report_path.read_text()
     assert metrics["stamphunt_phase", "load"] == metrics["stamphunt_verdict", "fail"] == 1
     assert metrics["stamphunt_verdict", "pass"] == 0
     assert metrics["stamphunt_findings_by_kind", "false", "torn_block"] > 0

@@ -6,14 +6,17 @@ import subprocess
 from html import unescape
 from xml.etree import ElementTree
 
+import msgspec
 import pytest
 from msgspec import structs
 
+from stamphunt.model.fault_event import WallClockAnchor
 from stamphunt.model.findings import FindingKind, Operation, Stamp
 from stamphunt.model.scenario import Waiver
+from stamphunt.model.timing import OperationTiming
 from stamphunt.model.verdict import Counts
 from stamphunt.report.files import MAX_SHOWN_FINDINGS, write_reports
-from stamphunt.report.finding_index import index_findings
+from stamphunt.report.finding_index import MAX_INCIDENT_EXAMPLES, index_findings
 from stamphunt.report.finding_text import describe_finding, select_operations
 from stamphunt.report.finding_view import build_finding_view
 from stamphunt.report.printable import abbreviate_names
@@ -113,6 +116,35 @@ def test_report_of_72_hours_and_10000_findings_is_bounded(tmp_path):
     assert len(html) < MAX_REPORT_SIZE
     assert html.count('class="evidence"') == MAX_SHOWN_FINDINGS
     assert "block 777" in html, "a rare kind must not be crowded out"
+
+
+def test_blocks_of_one_fault_sequence_are_one_incident(tmp_path):
+    first, second = make_faults(10, 30)[1], make_faults(10, 30, 8)[9]
+    findings = [make_finding(LAYOUT, block=block, faults=[first]) for block in (*range(5, 60), 70)]
+    findings.append(make_finding(LAYOUT, block=80, faults=[first, second], seconds=3725.5))
+    html, _ = render_run(tmp_path, findings)
+    rows = re.search('(?s)id="incidents".*?</section>', html)[0].split("<tr>")[2:]
+    assert len(rows) == 2
+    assert "f3: 5-59, 70" in rows[0] and "fill_disk on server-1 from 0:00:03.150" in rows[0]
+    assert "1:02:05.500" in rows[1] and "kill on server-1 from 0:00:19.950" in rows[1]
+    assert html.count('class="evidence"') == MAX_INCIDENT_EXAMPLES + 1
+
+
+def test_timeline_of_a_long_run_has_the_archived_faults(tmp_path):
+    faults = make_faults(3000, 72 * 3600, 400)
+    (tmp_path / "faults.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(faults))
+    html, _ = render_run(tmp_path, seconds=72 * 3600, faults=faults[-50:])
+    assert sum(map(int, re.findall(r"<title>(\d+) of ", html))) == len(faults)
+
+
+def test_calls_have_the_time_axis_of_the_faults():
+    timing = OperationTiming(
+        clock_id="c", issued_at=0, causal_begin=0, begin_epoch=0, issued_unix_seconds=1102.25
+    )
+    finding = make_finding(LAYOUT)
+    finding.operations[0].timing = timing
+    anchors = [WallClockAnchor(0, 1000), WallClockAnchor(70, 1100)]
+    assert build_finding_view(LAYOUT, finding, anchors).bars[0].time == "0:01:12.250"
 
 
 def test_report_with_large_blocks_is_bounded(tmp_path):

@@ -188,6 +188,7 @@ def _add_run_commands(commands: _Commands) -> None:
     status.add_argument(
         "location", type=Path, metavar="DIR", help=f"a campaign's or {_LOCATION_HELP}"
     )
+    status.add_argument("--html", type=Path, metavar="FILE", help="also write the report so far")
 
     verify = commands.add(
         "verify", "runs:verify_store", "audit the store again against a saved run, without a load"

@@ -16,6 +16,7 @@ from stamphunt.cli.output import print_json, print_lines, print_message
 from stamphunt.cli.output_directory import select_output_directory
 from stamphunt.cli.progress import show_progress
 from stamphunt.cli.scenarios import resolve_scenario
+from stamphunt.deployment.live_report import LiveReport
 from stamphunt.model.fault_coverage import FaultCoverage
 from stamphunt.model.output_files import CAMPAIGN_FILE, FINDINGS_FILE, REPORT_FILE, VERIFY_DIRECTORY
 from stamphunt.model.stored_json import read_json
@@ -115,7 +116,14 @@ def _run_command(
 
         for path in directories:
             accept_moved_directory(path)
-    with show_progress() as on_status:
+    live_report = LiveReport(directory)
+    with show_progress() as show_status, contextlib.closing(live_report):
+
+        def on_status(status: Verdict) -> None:
+            show_status(status)
+            if results == directory:
+                live_report.update(status)
+
         verdict = command(
             directory,
             cluster_file=arguments.cluster,

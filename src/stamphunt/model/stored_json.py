@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from pathlib import Path
-from typing import TypeVar
+from typing import BinaryIO, TypeVar
 
 from msgspec import DecodeError, Struct, json
 
@@ -35,15 +35,19 @@ def read_json(path: Path, value_type: type[T]) -> T:
 
 
 def read_json_lines(path: Path, value_type: type[T]) -> Iterator[tuple[int, T]]:
+    """A missing file has no lines."""
+    if path.exists():
+        with path.open("rb", buffering=1 << 20) as stream:
+            yield from decode_json_lines(stream, value_type)
+
+
+def decode_json_lines(stream: BinaryIO, value_type: type[T]) -> Iterator[tuple[int, T]]:
     """Yield (byte offset, value). A line that a crash left incomplete is skipped."""
     decoder, offset = json.Decoder(value_type), 0
-    if not path.exists():
-        return
-    with path.open("rb", buffering=1 << 20) as stream:
-        for line in stream:
-            try:
-                yield offset, decoder.decode(line)
-            except DecodeError:
-                pass
-            finally:
-                offset += len(line)
+    for line in stream:
+        try:
+            yield offset, decoder.decode(line)
+        except DecodeError:
+            pass
+        finally:
+            offset += len(line)

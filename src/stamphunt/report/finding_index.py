@@ -1,23 +1,23 @@
 """Picks examples from `findings.jsonl` in one pass, without holding the file in memory."""
 
+import io
 import itertools
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
+from typing import BinaryIO
 
 from msgspec import json
 
 from stamphunt.model.findings import Finding, FindingGroup
 from stamphunt.model.output_files import FINDINGS_FILE
-from stamphunt.model.stored_json import read_json_lines
+from stamphunt.model.stored_json import decode_json_lines, read_json_lines
 from stamphunt.report.causes import SequenceCounts, describe_preceding_sequence
+from stamphunt.report.incidents import Cause, Incident, IncidentTable
 from stamphunt.report.verdict_text import sort_groups
 
-T = TypeVar("T")
-
-Cause = tuple[str, str, tuple[str, ...], str | None]  # kind, source, wrong servers, waiver
+MAX_INCIDENT_EXAMPLES = 3
 
 
 @dataclass(frozen=True)
@@ -25,15 +25,8 @@ class FindingIndex:
     examples: list[Finding]
     seconds: list[float]  # when each finding of the file was reported
     sequence_counts: SequenceCounts
-
-
-def get_cause(finding: Finding) -> Cause:
-    return (
-        str(finding.kind),
-        finding.source,
-        tuple(sorted(finding.list_wrong_servers())),
-        finding.waiver,
-    )
+    incidents: list[Incident]
+    example_offsets: list[int]
 
 
 def get_group_cause(group: FindingGroup) -> Cause:
@@ -45,14 +38,27 @@ def read_findings(directory: Path) -> Iterator[Finding]:
 
 
 def index_findings(path: Path, groups: Sequence[FindingGroup], limit: int) -> FindingIndex:
-    """Take up to `limit` examples: one of each kind, then from each cause in turn."""
+    """Both passes use one descriptor, because a running run replaces the file."""
+    with path.open("rb", buffering=1 << 20) if path.exists() else io.BytesIO() as stream:
+        return _index_stream(stream, groups, limit)
+
+
+def _index_stream(stream: BinaryIO, groups: Sequence[FindingGroup], limit: int) -> FindingIndex:
+    """Take up to `limit` examples: one of each kind, then from each cause in turn.
+
+    An incident has at most `MAX_INCIDENT_EXAMPLES`, and all incidents of a cause take turns.
+    """
     offsets: dict[Cause, list[int]] = {get_group_cause(group): [] for group in sort_groups(groups)}
-    seconds = []
+    seconds, table = [], IncidentTable()
     sequence_counts: SequenceCounts = Counter()
-    for offset, finding in read_json_lines(path, Finding):
-        offsets.setdefault(get_cause(finding), []).append(offset)
+    for offset, finding in decode_json_lines(stream, Finding):
+        table.add_finding(finding, offset)
         seconds.append(finding.seconds)
         sequence_counts[str(finding.kind), describe_preceding_sequence(finding)] += 1
+    incidents = table.list_incidents()
+    for rank in range(MAX_INCIDENT_EXAMPLES):
+        for incident in incidents:
+            offsets.setdefault(incident.cause, []).extend(incident.offsets[rank : rank + 1])
     first_by_kind: dict[str, int] = {}
     for cause, cause_offsets in offsets.items():
         if cause_offsets:
@@ -60,12 +66,9 @@ def index_findings(path: Path, groups: Sequence[FindingGroup], limit: int) -> Fi
     rounds = itertools.zip_longest(*(items[:limit] for items in offsets.values()))
     others = (offset for offset in itertools.chain.from_iterable(rounds) if offset is not None)
     selected = set(list(dict.fromkeys([*first_by_kind.values(), *others]))[:limit])
-    if not selected:
-        return FindingIndex([], seconds, sequence_counts)
+    ordered = [item for items in offsets.values() for item in items if item in selected]
     examples = []
-    with path.open("rb") as stream:
-        for offset in itertools.chain.from_iterable(offsets.values()):
-            if offset in selected:
-                stream.seek(offset)
-                examples.append(json.decode(stream.readline(), type=Finding))
-    return FindingIndex(examples, seconds, sequence_counts)
+    for offset in ordered:
+        stream.seek(offset)
+        examples.append(json.decode(stream.readline(), type=Finding))
+    return FindingIndex(examples, seconds, sequence_counts, incidents, ordered)

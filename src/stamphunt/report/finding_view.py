@@ -8,9 +8,11 @@ import numpy as np
 
 from stamphunt.model.arrays import ByteArray
 from stamphunt.model.content import SECTOR_SIZE, make_stamp
+from stamphunt.model.fault_event import WallClockAnchor
 from stamphunt.model.findings import Finding, Operation, SectorRun, Stamp
 from stamphunt.model.layout import Layout
 from stamphunt.report import finding_text as text
+from stamphunt.report.wall_clock import convert_to_run_seconds, format_run_clock
 from stamphunt.stamp.blocks import generate_block
 
 DIAGRAM_WIDTH = 640
@@ -28,7 +30,8 @@ _HEADER_NOTES = {0: "magic, file, run ID", _ROW_BYTES: "offset, stamp"}
 @dataclass(frozen=True)
 class OperationBar:
     label: str
-    interval: str
+    interval: str  # of log positions
+    time: str  # of the call on the run's clock, if it was measured
     style: str
     note: str
     begin_x: float
@@ -73,7 +76,9 @@ class FindingView:
     diff: HexDiff | None
 
 
-def build_finding_view(layout: Layout, finding: Finding) -> FindingView:
+def build_finding_view(
+    layout: Layout, finding: Finding, anchors: Sequence[WallClockAnchor] = ()
+) -> FindingView:
     operations = text.select_operations(finding, _MAX_OPERATIONS)
     positions = {finding.position}
     for operation in operations:
@@ -87,7 +92,7 @@ def build_finding_view(layout: Layout, finding: Finding) -> FindingView:
     sector_count = layout.block_size // SECTOR_SIZE
     return FindingView(
         finding=finding,
-        bars=[_build_bar(finding, operation, xs) for operation in operations],
+        bars=[_build_bar(finding, operation, xs, anchors) for operation in operations],
         position_x=xs[finding.position],
         cell_count=min(sector_count, _MAX_CELLS),
         sector_maps=_build_sector_maps(finding, sector_count),
@@ -95,7 +100,9 @@ def build_finding_view(layout: Layout, finding: Finding) -> FindingView:
     )
 
 
-def _build_bar(finding: Finding, operation: Operation, xs: dict[int, float]) -> OperationBar:
+def _build_bar(
+    finding: Finding, operation: Operation, xs: dict[int, float], anchors: Sequence[WallClockAnchor]
+) -> OperationBar:
     style: str = "read" if operation.type == "read" else operation.outcome
     note, possible_end_x = "", None
     if finding.is_violating_read(operation):
@@ -110,7 +117,12 @@ def _build_bar(finding: Finding, operation: Operation, xs: dict[int, float]) -> 
             note = "found"
         if operation.outcome in ("unknown", "open"):
             possible_end_x = DIAGRAM_WIDTH if operation.fence is None else xs[operation.fence]
+    time = ""
+    if anchors and operation.timing:
+        seconds = convert_to_run_seconds(anchors, operation.timing.issued_unix_seconds)
+        time = format_run_clock(seconds)
     return OperationBar(
+        time=time,
         label=text.describe_operation(operation),
         interval=text.format_interval(operation),
         style=style,

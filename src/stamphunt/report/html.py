@@ -7,14 +7,15 @@ from collections.abc import Iterable
 from jinja2 import Environment, PackageLoader, StrictUndefined, Template
 from markupsafe import Markup
 
-from stamphunt.model.fault_event import STALL_ACTION
+from stamphunt.model.fault_event import STALL_ACTION, FaultEvent
 from stamphunt.model.run import RunSpec
 from stamphunt.model.units import format_duration, format_size
 from stamphunt.model.verdict import Sample, Verdict
-from stamphunt.report import finding_text, finding_view, timeline_chart, verdict_text
+from stamphunt.report import finding_text, finding_view, timeline_chart, verdict_text, wall_clock
 from stamphunt.report.causes import summarize_kinds
 from stamphunt.report.coverage_matrix import build_coverage_matrix
-from stamphunt.report.finding_index import Cause, FindingIndex, get_cause, get_group_cause
+from stamphunt.report.finding_index import FindingIndex, get_group_cause
+from stamphunt.report.incidents import Cause, get_cause
 from stamphunt.report.printable import make_printable, shorten_text
 
 _MAX_TEXT_LENGTH = 2000
@@ -22,13 +23,18 @@ _MAX_SCENARIO_LINES = 1000
 
 
 def render_report(
-    spec: RunSpec, verdict: Verdict, index: FindingIndex, samples: Iterable[Sample]
+    spec: RunSpec,
+    verdict: Verdict,
+    index: FindingIndex,
+    samples: Iterable[Sample],
+    older_faults: Iterable[FaultEvent],
 ) -> str:
     first_examples: dict[Cause, int] = {}
     first_of_kind: dict[str, int] = {}
     for number, finding in enumerate(index.examples, 1):
         first_of_kind.setdefault(finding.kind, number)
         first_examples.setdefault(get_cause(finding), number)
+    numbers = {offset: number for number, offset in enumerate(index.example_offsets, 1)}
     scenario_lines = json.dumps(verdict.scenario, indent=2, ensure_ascii=False).split("\n")
     return load_template("report.html").render(
         spec=spec,
@@ -38,10 +44,14 @@ def render_report(
             for group in verdict_text.sort_groups(verdict.finding_groups)
         ],
         kinds=summarize_kinds(verdict.finding_groups, index.sequence_counts),
-        views=[finding_view.build_finding_view(spec.layout, item) for item in index.examples],
+        views=[
+            finding_view.build_finding_view(spec.layout, item, verdict.wall_clock_anchors)
+            for item in index.examples
+        ],
+        incidents=[(item, numbers.get(item.offsets[0])) for item in index.incidents],
         first_of_kind=first_of_kind,
         detailed_count=len(index.seconds),
-        chart=timeline_chart.build_timeline(verdict, samples, index.seconds),
+        chart=timeline_chart.build_timeline(verdict, samples, index.seconds, older_faults),
         faults=sorted(
             (event for event in verdict.faults if event.action != STALL_ACTION),
             key=lambda event: (not event.error, event.planned),
@@ -61,6 +71,7 @@ def load_template(name: str) -> Template:
         lstrip_blocks=True,
     )
     environment.filters.update(
+        clock=wall_clock.format_run_clock,
         count=verdict_text.format_count,
         duration=format_duration,
         number="{:,}".format,
@@ -73,6 +84,7 @@ def load_template(name: str) -> Template:
         build_coverage_matrix=build_coverage_matrix,
         finding_text=finding_text,
         verdict_text=verdict_text,
+        wall_clock=wall_clock,
         DIAGRAM_WIDTH=finding_view.DIAGRAM_WIDTH,
         PLOT_HEIGHT=timeline_chart.PLOT_HEIGHT,
         PLOT_WIDTH=timeline_chart.PLOT_WIDTH,

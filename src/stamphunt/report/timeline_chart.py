@@ -1,7 +1,8 @@
 """The geometry of the report's timeline. Its size does not depend on the length of the run."""
 
+import itertools
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
@@ -17,6 +18,8 @@ PLOT_HEIGHT = 110
 _BUCKET_COUNT = 470
 _FINDING_BUCKET_COUNT = 235
 _MAX_LANES = 14
+_MAX_DRAWN_FAULTS = 1000
+_FAULT_BUCKET_COUNT = 94
 _MAX_LABEL_LENGTH = 20
 _MIN_SPAN_WIDTH = 2.0
 _MAX_GAP_SECONDS = 5.0
@@ -30,6 +33,7 @@ class Span:
     style: str
     title: str
     count: int = 1
+    opacity: float = 1.0
 
 
 @dataclass(frozen=True)
@@ -53,13 +57,17 @@ class TimelineChart:
     plots: list[Plot]
     checker_limits: list[Span]
     lanes: dict[str, list[Span]]
+    has_fault_counts: bool  # the lanes show how many faults began, and not each fault
     lane_labels: dict[str, str]
     findings: list[Span]
     bucket_seconds: float
 
 
 def build_timeline(
-    verdict: Verdict, samples: Iterable[Sample], finding_seconds: Sequence[float]
+    verdict: Verdict,
+    samples: Iterable[Sample],
+    finding_seconds: Sequence[float],
+    older_faults: Iterable[FaultEvent] = (),
 ) -> TimelineChart:
     duration = max(verdict.seconds, 1.0)
 
@@ -72,7 +80,13 @@ def build_timeline(
     groups = [buckets[index] for index in sorted(buckets)]
     step = next((step for step in _TICK_SECONDS if duration / step <= 10), 86400 * 3)
     phase_ends = [*list(verdict.phase_begin_seconds.values())[1:], duration]
-    lanes = _build_lanes(verdict.faults, get_x)
+    faults = itertools.chain(older_faults, verdict.faults)
+    first_faults = list(itertools.islice(faults, _MAX_DRAWN_FAULTS + 1))
+    is_dense = len(first_faults) > _MAX_DRAWN_FAULTS
+    if is_dense:
+        lanes = _count_faults(itertools.chain(first_faults, faults), duration)
+    else:
+        lanes = _build_lanes(first_faults, get_x)
     return TimelineChart(
         ticks=[(get_x(tick), format_duration(tick)) for tick in range(0, int(duration) + 1, step)],
         phases=[
@@ -89,6 +103,7 @@ def build_timeline(
             if any(sample.checker_limits_load for sample in group)
         ),
         lanes=lanes,
+        has_fault_counts=is_dense,
         lane_labels=abbreviate_names(list(lanes), _MAX_LABEL_LENGTH),
         findings=_build_findings(finding_seconds, duration),
         bucket_seconds=duration / _BUCKET_COUNT,
@@ -222,6 +237,31 @@ def _build_lanes(
     return {
         name: [span for spans in lane.values() for span in _merge_spans(spans)]
         for name, lane in lanes.items()
+    }
+
+
+def _count_faults(faults: Iterable[FaultEvent], duration: float) -> dict[str, list[Span]]:
+    """Each action has a lane, which is darkest where most of its faults began."""
+    counts: dict[str, Counter[int]] = defaultdict(Counter)
+    for event in faults:
+        if not event.skipped:
+            counts[event.action][
+                _get_bucket(event.begin_seconds, duration, _FAULT_BUCKET_COUNT)
+            ] += 1
+    width = PLOT_WIDTH / _FAULT_BUCKET_COUNT
+    return {
+        action: [
+            Span(
+                index * width,
+                width,
+                "fault",
+                f"{count:,} of {action}",
+                1,
+                round(0.2 + 0.8 * count / max(buckets.values()), 2),
+            )
+            for index, count in sorted(buckets.items())
+        ]
+        for action, buckets in sorted(counts.items())
     }
 
 

@@ -1,10 +1,10 @@
 """Findings and faults with wall-clock times, so that they can be matched with a store's logs."""
 
 from bisect import bisect_right
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime
 
-from stamphunt.model.fault_event import FaultEvent
+from stamphunt.model.fault_event import FaultEvent, WallClockAnchor
 from stamphunt.model.findings import Finding
 from stamphunt.model.verdict import Verdict
 from stamphunt.report.finding_text import describe_finding, describe_operation
@@ -24,6 +24,19 @@ def format_run_time(verdict: Verdict, run_seconds: float) -> str:
         max(0, bisect_right(anchors, run_seconds, key=lambda item: item.run_seconds) - 1)
     ]
     return format_unix_time(anchor.unix_seconds + run_seconds - anchor.run_seconds)
+
+
+def format_run_clock(run_seconds: float) -> str:
+    """The time axis of the report: hours, minutes and seconds since the start of the run."""
+    minutes, milliseconds = divmod(round(abs(run_seconds) * 1000), 60_000)
+    sign = "-" * (run_seconds < 0)
+    return f"{sign}{minutes // 60}:{minutes % 60:02}:{milliseconds / 1000:06.3f}"
+
+
+def convert_to_run_seconds(anchors: Sequence[WallClockAnchor], unix_seconds: float) -> float:
+    """`anchors` must not be empty. The result is as exact as the machines' wall clocks agree."""
+    anchor = next((a for a in reversed(anchors) if a.unix_seconds <= unix_seconds), anchors[0])
+    return anchor.run_seconds + unix_seconds - anchor.unix_seconds
 
 
 def describe_timed_faults(verdict: Verdict, events: Iterable[FaultEvent]) -> Iterator[str]:

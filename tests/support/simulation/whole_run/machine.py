@@ -19,6 +19,7 @@ from stamphunt.agent.stall_monitor import StallMonitor
 from stamphunt.cli.main import run_command_line
 from stamphunt.deployment import entry_points, machine_agent, owner_storage, plan
 from stamphunt.deployment import machine as deployment_machine
+from stamphunt.deployment.live_report import LiveReport
 from stamphunt.runtime.metrics import Metrics
 from tests.support.simulation.loop import CURRENT_PROCESS, Process
 from tests.support.simulation.network import Fabric, SimulatedNetwork
@@ -89,7 +90,7 @@ class SimulatedMachine:
         deployment_machine.Network = lambda *_: ObservedNetwork(
             self.fabric, CURRENT_PROCESS.get(), on_request
         )
-        Metrics.start_server = lambda *_: None
+        Metrics.start_server = LiveReport.update = lambda *_: None
         for name in [name for name in vars(StallMonitor) if name.startswith("watch_")]:
             # Each starts a real thread.
             setattr(
