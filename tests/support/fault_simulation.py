@@ -65,6 +65,7 @@ class FaultSimulation:
         self.verifications = []  # (time, server)
         self.requests = None  # set it to a list to collect (time, SourceRequests)
         self.recent_writes = {}
+        self.heals = {}
         self._changes = []
         self._statuses = {}
         self._next_tick = 0.0
@@ -100,6 +101,7 @@ class FaultSimulation:
             metadata_capabilities=self._list_service_capabilities("metadata"),
             statuses=self._statuses,
             recent_writes=self.recent_writes,
+            heals=self.heals,
         )
 
     def get_events(self):

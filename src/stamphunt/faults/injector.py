@@ -20,6 +20,7 @@ from stamphunt.model.evidence import FaultEvidence
 from stamphunt.model.fault_coverage import FaultCoverage
 from stamphunt.model.fault_event import is_generated
 from stamphunt.model.load_override import LoadOverride
+from stamphunt.model.obligations import HealsByAction
 from stamphunt.runtime.context import NodeContext
 from stamphunt.targets.protocol import Target
 from stamphunt.targets.registry import load_adapter
@@ -30,12 +31,18 @@ _MIN_WAIT_SECONDS = 0.001  # the resolution of the event loop's timers
 
 
 class FaultInjector:
-    def __init__(self, context: NodeContext, timeline: Timeline, history: HistoryClient) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        timeline: Timeline,
+        history: HistoryClient,
+        get_heals: Callable[[], HealsByAction] = dict,
+    ) -> None:
         self._spec = context.spec
         self._scenario = context.spec.scenario
         self._timeline = timeline
         self._follower = FaultFollower(context, timeline)
-        self._watch = StoreWatch(context, timeline, history)
+        self._watch = StoreWatch(context, timeline, history, get_heals)
         self.load_override_callbacks: list[Callable[[list[LoadOverride]], None]] = []
 
     async def run(self) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+from collections.abc import Callable
 from typing import NoReturn
 
 from stamphunt.faults.generator.state import ServerSet, SourceRequests, StoreState, TimedStatus
@@ -10,6 +11,7 @@ from stamphunt.faults.protocol import GET_CAPABILITIES, GET_SET_STATUS, ServerCa
 from stamphunt.faults.timeline import Timeline
 from stamphunt.judge.client import HistoryClient
 from stamphunt.judge.server_blocks import sample_server_blocks
+from stamphunt.model.obligations import HealsByAction
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.roles import Role
 from stamphunt.model.sides import STORE_ROLES
@@ -29,8 +31,15 @@ _MAX_QUERIES_PER_SECOND = 400
 
 
 class StoreWatch:
-    def __init__(self, context: NodeContext, timeline: Timeline, history: HistoryClient) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        timeline: Timeline,
+        history: HistoryClient,
+        get_heals: Callable[[], HealsByAction],
+    ) -> None:
         self._history = history
+        self._get_heals = get_heals
         self._network = context.network
         self._spec = context.spec
         self._timeline = timeline
@@ -57,6 +66,7 @@ class StoreWatch:
             metadata_capabilities=self.capabilities["metadata"],
             statuses=self._statuses,
             recent_writes=self._recent_writes,
+            heals=self._get_heals(),
         )
 
     async def load_capabilities(self) -> None:

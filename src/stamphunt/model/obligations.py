@@ -75,9 +75,13 @@ class ObligationAccount(Struct, frozen=True, kw_only=True):
         return sum(self.unobserved.values())
 
     @property
+    def observed_count(self) -> int:
+        return self.met + self.violated
+
+    @property
     def due_count(self) -> int:
         """The obligations that were not superseded."""
-        return self.met + self.violated + self.unobserved_count
+        return self.observed_count + self.unobserved_count
 
     @property
     def unobserved_fraction(self) -> float:
@@ -90,3 +94,4 @@ class ObligationAccount(Struct, frozen=True, kw_only=True):
 
 
 Obligations = dict[AccountName, ObligationAccount]
+HealsByAction = dict[str, ObligationAccount]  # the account HEALS, by the action of the fault

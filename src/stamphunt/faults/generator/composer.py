@@ -47,6 +47,14 @@ class SequenceComposer:
             outage = outage and self._add_stage(builder, FOLLOW_UPS, outage)
         return builder.build_sequence()
 
+    def draw_single_fault(
+        self, options: SequenceOptions, generator: random.Random, action: str
+    ) -> FaultSequence:
+        """The result has no faults if `action` is not possible now."""
+        builder = SequenceBuilder(options, self._weights, generator)
+        _add_first_possible(builder, [StepClass(action, "any", "first")])
+        return builder.build_sequence()
+
     def _add_stage(
         self, builder: SequenceBuilder, patterns: Mapping[Any, float], *outage: SequenceStep
     ) -> SequenceStep | None:

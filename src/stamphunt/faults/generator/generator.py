@@ -31,6 +31,7 @@ from stamphunt.faults.protocol import ServerCapabilities
 from stamphunt.model.fault_coverage import FaultCoverage, parse_sequence_class
 from stamphunt.model.fault_event import SEQUENCE_PREFIX
 from stamphunt.model.fault_settings import FAULT_ACTIONS, FaultAction, FaultSettings
+from stamphunt.model.obligations import ObligationAccount
 from stamphunt.model.placement_index import PlacementIndex
 from stamphunt.model.run import RunSpec
 
@@ -80,6 +81,7 @@ class FaultGenerator:
         self._health_revision = 0
         self._possible_actions: tuple[int, list[FaultAction]] = 0, []  # of that many servers
         self._next_scan_seconds = -math.inf
+        self._repeated_at: dict[str, ObligationAccount] = {}  # an action's heals at its last repeat
         self.wait_seconds = 0.0
 
     def select_next_faults(self, state: StoreState) -> list[PlannedFault]:
@@ -168,6 +170,8 @@ class FaultGenerator:
         hosts = [(first_host + offset) % host_count for offset in range(host_count)]
         options = self._create_options(servers, hosts, primary is not None, state)
         sequence = self._templates.take_sequence(partial(_can_start, options, len(servers)))
+        if not sequence and (sequence := self._repeat_action(options, generator, state)):
+            item.keeps_window = True
         sequence = sequence or self._composer.draw_sequence(options, generator)
         leads = [get_load_lead(fault, spec.contract.heal_window) for fault in sequence.faults[:1]]
         start_seconds = state.phase_seconds + sum(leads)
@@ -183,6 +187,18 @@ class FaultGenerator:
         item.schedule = FaultSchedule(spec, "load", faults, self._heal_times)
         self._running[sequence_id] = item
         self._count_steps(faults, 1)
+
+    def _repeat_action(
+        self, options: SequenceOptions, generator: random.Random, state: StoreState
+    ) -> FaultSequence | None:
+        """Return one fault of an action whose heals were all superseded or unobserved."""
+        for action, heals in state.heals.items():
+            if not heals.observed_count and heals != self._repeated_at.get(action):
+                sequence = self._composer.draw_single_fault(options, generator, action)
+                if sequence.faults:
+                    self._repeated_at[action] = heals
+                    return sequence
+        return None
 
     def _count_steps(self, faults: list[FaultSettings], count: int) -> None:
         for steps in {parse_sequence_class(fault.sequence_class) for fault in faults} - {()}:

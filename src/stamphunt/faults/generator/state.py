@@ -9,6 +9,7 @@ from stamphunt.faults.protocol import ReplicaSetStatus, ServerCapabilities
 from stamphunt.model.fault_settings import FaultSettings
 from stamphunt.model.health import ReplicaSetHealth
 from stamphunt.model.load_override import LoadOverride
+from stamphunt.model.obligations import HealsByAction
 from stamphunt.model.placement_index import PlacementIndex
 
 ServerSet = tuple[int, ...]  # the ascending server indexes of a replica set
@@ -40,6 +41,7 @@ class StoreState:
     statuses: Mapping[ServerSet, TimedStatus] = field(default_factory=dict)
     # By server: addresses of acknowledged writes, the newest last.
     recent_writes: Mapping[int, Sequence[int]] = field(default_factory=dict)
+    heals: HealsByAction = field(default_factory=dict)  # those that are decided
 
 
 @dataclass
