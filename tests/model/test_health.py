@@ -46,6 +46,9 @@ def test_heal_deadline_is_the_latest_of_the_faults_of_a_set():
         ([(3, 12, 15)], 20),  # another set's machine
         ([(1, 12, 15), (2, 13, 16)], 24),  # overlapping stalls count once
         ([(1, 12, 15), (2, 22, 24)], 25),  # within the extension
+        ([(1, 19, 30)], 40),  # once the window has doubled, a whole one must pass
+        ([(1, 11, 22), (2, 31, 32), (1, 42, 43)], 42),
+        ([(1, begin, begin + 3) for begin in range(10, 1000, 4)], 170),  # four windows in the gaps
     ],
 )
 def test_stall_extends_an_open_deadline_by_its_own_duration(stalls, expected):

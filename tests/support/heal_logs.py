@@ -36,12 +36,13 @@ def convert_time(seconds):
 class HealLog:
     """Applies each record to a checker, and to one that is restored from a checkpoint each time."""
 
-    def __init__(self, get_instant=lambda seconds: Instant(convert_time(seconds), 1)):
+    def __init__(self, get_instant=lambda seconds: Instant(convert_time(seconds), 1), is_open=True):
         self.get_instant = get_instant
         self.checker, self._checkpoint = HealChecker(), msgpack.encode(HealState())
         self.results = []
         self.stamps, self.changed_at, self.flags = [OLD], 0, 0
-        self._apply_period(0, is_open=True)
+        if is_open:
+            self.apply_period(0, is_open=True)
 
     def apply_record(self, record):
         restored = HealChecker(msgpack.decode(self._checkpoint, type=HealState))
@@ -81,7 +82,7 @@ class HealLog:
         """`server` is None for the metadata service. `slack` is the uncertainty of `end`."""
         role = "machine" if action == "stall" else "metadata" if server is None else "server"
         interval = FaultInterval(
-            f"{action}-{server}-{begin}",
+            f"0/{action}-{server}-{begin}",
             action,
             role,
             server or 0,
@@ -109,7 +110,7 @@ class HealLog:
         """Return the counts that are not 0, by account and by result or reason."""
         if has_watermark:
             self.update(seconds)
-        self._apply_period(seconds, is_open=False)
+        self.apply_period(seconds, is_open=False)
         return self.get_counts()
 
     def get_counts(self):
@@ -120,6 +121,6 @@ class HealLog:
                 counts[str(name)] = results
         return counts
 
-    def _apply_period(self, seconds, is_open):
-        period = ObservationPeriod(0, is_open, self.get_instant(seconds), WINDOW, 3)
+    def apply_period(self, seconds, is_open, **fields):
+        period = ObservationPeriod(0, is_open, self.get_instant(seconds), WINDOW, 3, **fields)
         self.apply_record(PeriodChange(period, 0))

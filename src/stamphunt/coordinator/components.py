@@ -34,7 +34,9 @@ class Components:
         self.fault_log = FaultLogWriter(context, timeline, self.monitor.reports, journal)
         self.watchdog = Watchdog(context, history)
         self.heal_accounts = HealAccounts(context, journal, history)
-        self.injector = FaultInjector(context, timeline, history)
+        self.injector = FaultInjector(
+            context, timeline, history, self.heal_accounts.get_heals_by_action
+        )
         self.reaper = WriterReaper(context, history, target, timeline)
         self.recorder = LoadRecorder(context, timeline, self.watchdog)
         investigator = Investigator(context, history, timeline)

@@ -20,7 +20,7 @@ from stamphunt.judge.heal.reports import GET_HEAL_REPORT, HealReport, HealTotals
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.fault_log import Instant
 from stamphunt.model.messages import MessageType, encode_message
-from stamphunt.model.obligations import Obligations
+from stamphunt.model.obligations import HealsByAction, Obligations
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.tasks import gather_results
 from stamphunt.transport.method import RpcError
@@ -48,6 +48,9 @@ class HealAccounts:
     def compute_accounts(self, is_final: bool) -> Obligations:
         """There are none if the replicas are not compared."""
         return self._totals.compute_accounts(is_final) if self._is_enabled else {}
+
+    def get_heals_by_action(self) -> HealsByAction:
+        return dict(self._totals.heals_by_action)
 
     async def begin_period(self) -> None:
         """Call it after the prefill. A repeated call has no effect."""
@@ -96,6 +99,7 @@ class HealAccounts:
             now,
             contract.heal_window,
             contract.replica_count,
+            self._spec.scenario.verdict.max_stall_fraction,
         )
         records = encode_message(MessageType.OBSERVATION_PERIOD, period, now.time)
         await gather_results(self._journal.append(shard, records) for shard in self._shards)

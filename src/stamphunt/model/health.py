@@ -16,7 +16,7 @@ from stamphunt.model.fault_event import STALL_ACTION, EventRole, FaultEvent
 from stamphunt.model.fault_settings import DESTRUCTIVE_ACTIONS
 from stamphunt.model.roles import Role
 from stamphunt.model.run import RunSpec, select_metadata_machines
-from stamphunt.model.stalls import StallCounter, extend_deadline
+from stamphunt.model.stalls import StallCounter, extend_deadline, extend_heal_deadline
 
 Indexes = Collection[int] | None
 
@@ -230,7 +230,10 @@ class ReplicaSetHealth:
         for node in nodes:
             for window, end_seconds in node.last_end_by_window.items():
                 last_ends[window] = max(end_seconds, last_ends.get(window, end_seconds))
-        deadlines = (self.compute_deadline(servers, last_ends[item], item) for item in last_ends)
+        deadlines = (
+            extend_heal_deadline(self._select_stalls(servers, end, window), end, window)
+            for window, end in last_ends.items()
+        )
         return max(deadlines, default=0.0)
 
     def compute_deadline(
@@ -238,12 +241,21 @@ class ReplicaSetHealth:
     ) -> float:
         """Return `start_seconds + duration`, extended by the stalls that begin before the result.
 
-        Every window that the store is given must be computed here. A stall counts if it is on the
-        machine of a metadata node, of one of `servers` or of the client `hosts`. Unknown servers
-        count as the `replica_count` machines that were stalled longest, since no extent is on more.
+        Every window that the store is given, apart from a fault's, must be computed here.
+        """
+        counters = self._select_stalls(servers, start_seconds, duration, hosts)
+        return extend_deadline(counters, start_seconds, duration)
+
+    def _select_stalls(
+        self, servers: Indexes, start_seconds: float, duration: float, hosts: Indexes = ()
+    ) -> list[StallCounter]:
+        """Return those of the machines of the metadata nodes, `servers` and the client `hosts`.
+
+        Unknown servers count as the `replica_count` machines that were stalled longest, since no
+        extent is on more.
         """
         if not self.stalls or math.isinf(start_seconds + duration):
-            return start_seconds + duration
+            return []
 
         def select_machines(role: Role, indexes: Indexes, max_count: int) -> set[int]:
             machines = self._machine_indexes.get(role, ())
@@ -257,7 +269,7 @@ class ReplicaSetHealth:
         selected |= self._metadata_machines & self.stalls.keys()
         if hosts != ():
             selected |= select_machines("client", hosts, 1)
-        return extend_deadline((self.stalls[item] for item in selected), start_seconds, duration)
+        return [self.stalls[item] for item in selected]
 
     def get_late_write_deadline(
         self, servers: Indexes, hosts: Indexes, since_seconds: float = -math.inf

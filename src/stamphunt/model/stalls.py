@@ -1,13 +1,14 @@
 """How long each machine has been stalled, and the deadlines that follow. Times are run seconds."""
 
 import bisect
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec import Struct
 
 _MAX_SPAN_COUNT = 256
+_MAX_WINDOW_COUNT = 4
 
 
 class StallSpan(NamedTuple):
@@ -56,6 +57,24 @@ def extend_deadline(counters: Iterable[StallCounter], start: float, duration: fl
             deadline += max(0.0, end - max(begin, counted_until))
             counted_until = max(counted_until, end)
     return deadline
+
+
+def extend_heal_deadline(counters: Collection[StallCounter], start: float, window: float) -> float:
+    """Like `extend_deadline`, but once stalls have doubled `window`, it must pass without one.
+
+    A disk that is slow throughout delays a heal by more than its stalls. It has no such window, so
+    _MAX_WINDOW_COUNT windows between its stalls are enough.
+    """
+    deadline = extend_deadline(counters, start, window)
+    if deadline <= start + 2 * window:
+        return deadline
+    free_since = start
+    for span in sorted(span for item in counters for span in item.list_spans(start)):
+        if span.begin >= free_since + window:
+            break
+        free_since = max(free_since, span.end)
+    limit = extend_deadline(counters, start, _MAX_WINDOW_COUNT * window)
+    return min(max(deadline, free_since + window), limit)
 
 
 def _merge_spans(spans: list[StallSpan]) -> StallSpan:

@@ -103,7 +103,7 @@ def test_fault_that_never_ends_is_not_met():
 
 def create_report(result, is_final=True):
     heal = result and HealResult(AccountName.HEALS, "fault", ObligationResult(result))
-    return HealReport(0, is_final, heal_results=[("fault", heal)])
+    return HealReport(0, is_final, heal_results=[("fault", "kill", heal)])
 
 
 @pytest.mark.parametrize(

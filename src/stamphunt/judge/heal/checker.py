@@ -22,7 +22,7 @@ from stamphunt.judge.heal.deadlines import (
     compute_retention,
     convert_seconds,
 )
-from stamphunt.judge.heal.fault_heals import FaultHeal
+from stamphunt.judge.heal.fault_heals import FaultHeal, list_initial_faults
 from stamphunt.judge.heal.obligation import BlockObligation, HealResult
 from stamphunt.judge.heal.records import (
     NO_SERVER,
@@ -80,7 +80,7 @@ class HealState(Struct):
     fault_heals: dict[str, FaultHeal] = {}
     swept_at: int = 0
     accounts: Obligations = {}  # of the blocks
-    heal_results: list[tuple[str, HealResult | None]] = []  # of the faults, by ID
+    heal_results: list[tuple[str, str, HealResult | None]] = []  # with a fault's ID and action
     violations: dict[int, HealResult] = {}  # the latest one, by address
 
 
@@ -120,7 +120,8 @@ class HealChecker:
         state.faults.record_instant(period.created_at)
         if current is None or period.continuation_index > current.continuation_index:
             self.state = HealState(state.faults, period, summarized_log_position=log_position)
-            self._update_heals(list(state.faults.table.open_faults.values()))
+            state.faults.max_stall_fraction = period.max_stall_fraction
+            self._update_heals(list_initial_faults(state.faults, period))
         elif period.continuation_index == current.continuation_index and not period.is_open:
             state.period = period
             if current.is_open:
@@ -374,7 +375,7 @@ class HealChecker:
             if self.state.failure and not (result and result.result == ObligationResult.VIOLATED):
                 unobserved = ObligationResult.UNOBSERVED
                 result = HealResult(AccountName.HEALS, key, unobserved, self.state.failure)
-            self.state.heal_results.append((key, result))
+            self.state.heal_results.append((key, heal.fault.action, result))
             self._results += filter(None, [result])
         self._index_heals()
 

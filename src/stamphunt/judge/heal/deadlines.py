@@ -34,7 +34,7 @@ class Bound(Enum):
 
 class Deadline(NamedTuple):
     remaining: int  # negative once it has passed
-    is_stalled: bool  # stalls have more than doubled its window
+    is_stalled: bool  # stalls take more than `max_stall_fraction` of the time until it
 
 
 def convert_seconds(seconds: float) -> int:
@@ -58,6 +58,7 @@ class FaultHistory(Struct, dict=True):
     stalls: dict[int, dict[str, FaultInterval]] = {}
     epochs: dict[int, tuple[int, int]] = {}  # the first and the last known time of each
     epoch_changes: dict[int, EpochChange] = {}  # by new epoch
+    max_stall_fraction: float = 0.5
 
     def apply_update(self, update: FaultUpdate) -> list[FaultInterval]:
         """Return the new and the changed intervals."""
@@ -211,9 +212,9 @@ class FaultHistory(Struct, dict=True):
     def _extend_window(
         self, bound: Bound, start: int, window: int, servers: ServerScope, now: int
     ) -> tuple[int, bool]:
-        """Return when `window` has passed outside stalls, and whether they were longer than it.
+        """Return when `window` has passed outside stalls, and `Deadline.is_stalled`.
 
-        From then on, only a whole `window` without a stall counts.
+        Once the stalls are longer than it, only a whole `window` without a stall counts.
         """
         counted_until = self._convert_time(start, bound)
         if bound == Bound.LATEST:  # older stalls are forgotten
@@ -227,7 +228,7 @@ class FaultHistory(Struct, dict=True):
             if (length := min(span_end, limit) - max(span_begin, counted_until)) > 0:
                 stalled += length
                 deadline = deadline + length if stalled <= window else min(span_end, limit) + window
-        return deadline, stalled > window
+        return deadline, stalled > self.max_stall_fraction * (stalled + window)
 
     def _convert_time(self, time: int, bound: Bound) -> int:
         """Return `time` without what the failovers of the reference clock before it have skipped.

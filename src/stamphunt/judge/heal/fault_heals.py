@@ -1,6 +1,6 @@
 """The obligation of a server fault: what its server held or missed is right by its deadline."""
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from stamphunt.judge.heal.deadlines import (
     Bound,
@@ -10,8 +10,8 @@ from stamphunt.judge.heal.deadlines import (
     convert_seconds,
 )
 from stamphunt.judge.heal.obligation import BlockObligation, HealResult
-from stamphunt.judge.heal.records import NEVER
-from stamphunt.model.fault_log import FaultInterval
+from stamphunt.judge.heal.records import NEVER, ObservationPeriod
+from stamphunt.model.fault_log import FaultInterval, TimeBounds
 from stamphunt.model.obligations import AccountName, ObligationResult, UnobservedReason
 
 # The result of a fault is the last of these that any of its blocks has, in any shard.
@@ -27,6 +27,19 @@ def select_worse(first: HealResult | None, second: HealResult | None) -> HealRes
     """None is the result of a shard that has no data on the server."""
     results = filter(None, (first, second))
     return max(results, key=lambda item: (_RANKS.index(item.result), item.reason), default=None)
+
+
+def list_initial_faults(faults: FaultHistory, period: ObservationPeriod) -> list[FaultInterval]:
+    """Return the open faults, and those of the prefill, which count as ending with it.
+
+    The writes of the prefill have no times, so no heal window can begin earlier.
+    """
+    end = TimeBounds(period.created_at, period.created_at)
+    return [
+        structs.replace(fault, end=end) if fault.end else fault
+        for fault in faults.iterate_faults(None)
+        if not fault.end or fault.id.startswith(f"{period.continuation_index}/")
+    ]
 
 
 class FaultHeal(Struct, array_like=True):

@@ -22,6 +22,7 @@ class ObservationPeriod(Struct, frozen=True, array_like=True):
     created_at: Instant
     heal_window_seconds: float
     replica_count: int
+    max_stall_fraction: float = 0.5
 
 
 class BlockObservation(Struct, frozen=True, array_like=True, gc=False):

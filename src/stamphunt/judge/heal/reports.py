@@ -10,6 +10,7 @@ from stamphunt.judge.heal.holds import list_held_blocks
 from stamphunt.judge.heal.obligation import HealResult
 from stamphunt.model.obligations import (
     AccountName,
+    HealsByAction,
     ObligationAccount,
     ObligationResult,
     Obligations,
@@ -25,7 +26,7 @@ class HealReport(Struct, frozen=True):
     is_final: bool = False
     has_failed: bool = False  # the rule has stopped before the end of the period
     accounts: Obligations = {}  # of the blocks
-    heal_results: list[tuple[str, HealResult | None]] = []  # from the requested index on
+    heal_results: list[tuple[str, str, HealResult | None]] = []  # from the requested index on
     open_fault_ids: list[str] = []
     open_block_count: int = 0
     held_addresses: list[int] = []
@@ -67,7 +68,7 @@ class HealTotals:
 
     def __init__(self, shard_count: int, continuation_index: int) -> None:
         self._continuation_index = continuation_index
-        self._heals = ObligationAccount()
+        self.heals_by_action: HealsByAction = {}  # of the faults that every shard has decided
         self._partial: dict[str, HealResult | None] = {}  # faults that some shards have decided
         self._shard_counts: Counter[str] = Counter()
         self.reports = [HealReport() for _ in range(shard_count)]
@@ -79,19 +80,21 @@ class HealTotals:
             return
         self.reports[shard] = report
         self.next_indexes[shard] += len(report.heal_results)
-        for key, result in report.heal_results:
+        for key, action, result in report.heal_results:
             self._partial[key] = select_worse(self._partial.get(key), result)
             self._shard_counts[key] += 1
             if self._shard_counts[key] == len(self.reports):
                 del self._shard_counts[key]
-                self._heals += _count_result(self._partial.pop(key))
+                if worst := self._partial.pop(key):
+                    heals = self.heals_by_action.get(action, _EMPTY)
+                    self.heals_by_action[action] = heals + _count_result(worst)
 
     def compute_accounts(self, is_final: bool) -> Obligations:
         """With `is_final`, what a shard has not decided is UNOBSERVED."""
         accounts = {
             name: sum((item.accounts.get(name, _EMPTY) for item in self.reports), _EMPTY)
             for name in HEAL_ACCOUNTS
-        } | {AccountName.HEALS: self._heals}
+        } | {AccountName.HEALS: sum(self.heals_by_action.values(), _EMPTY)}
         if not is_final:
             return accounts
         unobserved, reason = ObligationResult.UNOBSERVED, UnobservedReason.CHECKER_ERROR
