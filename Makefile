@@ -25,7 +25,7 @@ test: .venv/installed-dev .venv/compiled
 	$(call run_pytest,$(TEST_WORKERS)) -m 'not slow'
 
 test-slow: .venv/installed-dev .venv/compiled
-	$(call run_pytest,$(SLOW_TEST_WORKERS)) -m slow
+	$(call run_pytest,$(SLOW_TEST_WORKERS)) -m slow --wait-for-processors
 
 # Run it as root on an idle machine, so that no test skips.
 test-durations: .venv/installed-dev .venv/compiled

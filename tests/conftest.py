@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 import uvloop
 
+from tests.support.admission import wait_for_idle_processors
 from tests.support.durations import read_durations, record_duration
 
 SLOW_DIRECTORIES = [Path(__file__).parent / name for name in ("end_to_end", "independent")]
@@ -19,6 +20,9 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 def pytest_addoption(parser):
     parser.addoption("--record-durations", type=Path, help="append each test's duration to a file")
+    parser.addoption(
+        "--wait-for-processors", action="store_true", help="start no test on a saturated machine"
+    )
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -44,6 +48,8 @@ def is_slow_by_kind(item):
 
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_protocol(item):
+    if item.config.getoption("wait_for_processors"):
+        wait_for_idle_processors()
     path = item.config.getoption("record_durations")
     with record_duration(path, item.name) if path else contextlib.nullcontext():
         return (yield)
