@@ -4,12 +4,14 @@ import re
 import shutil
 import subprocess
 from html import unescape
+from pathlib import Path
 from xml.etree import ElementTree
 
 import msgspec
 import pytest
 from msgspec import structs
 
+from stamphunt.coordinator.status_metrics import collect_status_metrics
 from stamphunt.model.fault_event import WallClockAnchor
 from stamphunt.model.findings import FindingKind, Operation, Stamp
 from stamphunt.model.scenario import Waiver
@@ -272,3 +274,10 @@ def test_long_server_names_get_distinct_labels():
     labels = abbreviate_names([*names, "client-0"], 20)
     assert len(set(labels.values())) == 13 and max(map(len, labels.values())) <= 20
     assert labels["client-0"] == "client-0"
+
+
+def test_shipped_alerts_name_exported_metrics():
+    status = make_verdict(sample=make_samples(30)[0])
+    exported = {family.name for family in collect_status_metrics(status)}
+    alerts = (Path(__file__).parents[2] / "examples/monitoring/alerts.yml").read_text()
+    assert set(re.findall(r"stamphunt_\w+", alerts)) - exported == {"stamphunt_judge_lag_seconds"}
