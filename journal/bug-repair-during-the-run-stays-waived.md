@@ -19,3 +19,5 @@ Scripted files [have digests](bug-waived-script-damage-at-another-offset.md) for
 skip blocks, so the lack of a finding proves no repair. `test_repair_of_the_probe_file_during_a_run_ends_its_waiver` is expected to fail.
 
 **Test.** `test_repair_during_the_run_ends_a_waiver`, in both directions.
+
+[A manifest](damage-manifest.md) has since replaced this mechanism and its unit tests.

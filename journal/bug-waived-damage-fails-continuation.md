@@ -24,3 +24,5 @@ counted are not inherited. Nor is damage that a heal has since copied to another
 
 **Test.** `tests/end_to_end/test_waivers_in_continuation.py`, `tests/independent/test_inherited_waivers.py`,
 `tests/independent/test_waived_probe_block.py` and `tests/findings/test_inherited_damage.py`.
+
+[A manifest](damage-manifest.md) has since replaced this mechanism and its unit tests.

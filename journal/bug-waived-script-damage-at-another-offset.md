@@ -39,3 +39,5 @@ lacks. Damage that only the read-back repaired keeps its digest.
 
 **Test.** `test_scripted_file_inherits_an_action_at_another_offset` in tests/findings/test_inherited_damage.py, and
 tests/coordinator/test_simulated_script_waivers.py in both directions.
+
+[A manifest](damage-manifest.md) has since replaced this mechanism and its unit tests.

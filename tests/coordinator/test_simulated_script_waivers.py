@@ -21,6 +21,7 @@ pytestmark = pytest.mark.slow
 SERVER = DATA_SERVERS[0]
 FIRST_OFFSET, LATER_OFFSET = 100, 1500
 REPAIR_DELAY = 3.5
+LONG_LENGTH = 12_000  # an answer keeps only 8 KiB of corrupt bytes
 
 
 def corrupt_script_at_restart(change):
@@ -36,22 +37,31 @@ def corrupt_script_at_restart(change):
         sizes = {
             path: group.expected.get_content(path).size for path in group.expected.list_files()
         }
-        large_paths = [path for path, size in sizes.items() if size > 2 * LATER_OFFSET]
+        min_size = LONG_LENGTH if change.startswith("long") else 2 * LATER_OFFSET
+        large_paths = [path for path, size in sizes.items() if size > min_size]
         absent_paths = [path for path in paths if path not in sizes]
         is_eligible = entry.outcome is ScriptOutcome.FINISHED and SERVER in group.copies
         if is_eligible and large_paths and absent_paths:
             candidates.append((group, large_paths[0], absent_paths[0]))
         return entry
 
-    def corrupt_copy(server, offset):
+    def corrupt_copy(server, offset, data=b"corrupt"):
         group, path, _ = candidates[0]
-        write_bytes = methodcaller("write_bytes", offset, b"corrupt")
+        write_bytes = methodcaller("write_bytes", offset, data)
         group.change_copy(server, methodcaller("change_file", path, write_bytes))
+
+    def corrupt_all_copies(offset):
+        for server in list(candidates[0][0].copies):
+            corrupt_copy(server, offset)
 
     def run_hook_and_corrupt(store, name, server):
         run_hook(store, name, server)
         if name == "restart":
             corrupt_copy(SERVER, FIRST_OFFSET)
+            if change.startswith("all_copies"):
+                corrupt_all_copies(FIRST_OFFSET)
+            if change.startswith("long"):
+                corrupt_copy(SERVER, 0, b"x" * LONG_LENGTH)
             if change in ("repair", "repair_and_return"):
                 group, *_ = candidates[0]
                 store.call_later(REPAIR_DELAY, group.change_copy, SERVER, lambda _: group.expected)
@@ -70,6 +80,10 @@ def corrupt_script_at_restart(change):
         match change:
             case "later_offset":
                 corrupt_copy(SERVER, LATER_OFFSET)
+            case "long_and_further":
+                corrupt_copy(SERVER, LONG_LENGTH - 100)
+            case "all_copies_and_further":
+                corrupt_all_copies(LATER_OFFSET)
             case "other_copy":
                 corrupt_copy(max(group.copies), FIRST_OFFSET)
             case "other_file":
@@ -91,6 +105,10 @@ def corrupt_script_at_restart(change):
         ("none", "table", "pass"),
         ("none", "chunks", "pass"),
         ("repair", "table", "pass"),
+        ("long", "table", "pass"),
+        ("long_and_further", "table", "fail"),
+        ("all_copies", "table", "pass"),
+        ("all_copies_and_further", "table", "fail"),
         ("later_offset", "table", "fail"),
         ("other_file", "table", "fail"),
         ("other_copy", "chunks", "fail"),
@@ -99,10 +117,12 @@ def corrupt_script_at_restart(change):
     ],
 )
 def test_action_covers_only_the_script_damage_of_the_last_audit(change, placement, expected):
+    """With "all_copies", no replicas are compared, so only the read-back sees the damage."""
     case = Case(
         0,
         StoreBehavior(placement),
         load_seconds=11.0,
+        contract={"compare_replicas": False} if change.startswith("all_copies") else {},
         planned_faults=(create_fault("server", "kill", [SERVER], 0.1, 5.0),),
         waivers=tuple(
             {"kind": str(kind), "action": "kill", "reason": "known"} for kind in FindingKind

@@ -17,6 +17,7 @@ from stamphunt.audit.timeouts import get_final_timeout, wait_for_heal_windows
 from stamphunt.coordinator.lost_hosts import select_lost_hosts
 from stamphunt.coordinator.phases import get_outage_timeout
 from stamphunt.findings.collector import FindingCollector
+from stamphunt.findings.scripted_files import make_ledger_key
 from stamphunt.journal.client import JournalClient
 from stamphunt.metadata.stored_value import StoredValue
 from stamphunt.model.load_override import LoadOverride
@@ -124,6 +125,10 @@ class ScriptedFiles:
         """Call it after `audit_files`."""
         return not self.get_evidence().pending_reasons
 
+    def get_copy_digests(self) -> dict[int, set[int]]:
+        """Return those of the wrong copies in their last comparison, by the script's address."""
+        return {make_ledger_key(key)[0]: item for key, item in self._queue.copy_digests.items()}
+
     def compute_step_deadline(self) -> float:
         """Return until when an unknown step can land, or -infinity without any."""
         deadlines = (auditor.compute_step_deadline() for auditor in self._auditors.values())
@@ -196,10 +201,6 @@ class ScriptedFiles:
             await wait_for_heal_windows(self._faults)
             await gather_results(item.compare_copies_again() for item in self._auditors.values())
             self.final_evidence = self.get_evidence()
-            if self.is_audited() and not any(
-                a.has_running_scripts for a in self._auditors.values()
-            ):
-                await self._environment.collector.record_script_damage(self._queue.copy_digests)
 
     async def judge_late_entries(self) -> None:
         """Call it after the faults with a finite duration have ended."""

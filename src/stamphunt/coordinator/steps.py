@@ -25,6 +25,7 @@ from stamphunt.coordinator.startup import compare_journal_with_archive
 from stamphunt.coordinator.unfenced_writes import UnfencedWrites
 from stamphunt.coordinator.waived_faults import record_healed_positions
 from stamphunt.findings.probe_file import build_probe_file_finding
+from stamphunt.findings.table import AuditStage
 from stamphunt.model.evidence import DrainEvidence
 from stamphunt.model.output_files import VERIFY_NOTES_DIRECTORY
 from stamphunt.model.process_names import ProcessKind
@@ -156,8 +157,6 @@ class StepRunner:
                 await self._judge_last_records()
                 if step == Step.JUDGE_PROBES or self._machine.job == "verify":
                     await self._finish_audit()
-                if self._machine.job == "verify" and self._evidence.can_pass():
-                    await self._record_complete_audit()  # only now has it read the probe file
                 if step == Step.JUDGE_PROBES:
                     await components.fault_log.flush()
             case Step.PROBE:
@@ -193,6 +192,7 @@ class StepRunner:
                 probed = self._probes.unaudited_addresses
                 is_settled = self._is_store_settled and not await probed.load_value()
                 await self._update_killed_call_deadline()
+                components.collector.audit_stage = AuditStage.FINAL_AUDIT
                 self._audit_started.set()
                 await components.auditor.run_final(is_settled)
                 self._audit_ended.set()
@@ -275,7 +275,8 @@ class StepRunner:
     async def _record_complete_audit(self) -> None:
         if self._evidence.is_audited() and self._components.files.is_audited():
             begin_seconds = self._machine.state.phase_begin_seconds["heal_window"]
-            await self._components.collector.record_complete_audit(begin_seconds)
+            digests = self._components.files.get_copy_digests()
+            await self._components.collector.record_complete_audit(begin_seconds, digests)
 
     async def _judge_last_records(self) -> None:
         """Repeat while outcomes arrive, as from a lost client host that has come back."""
@@ -323,7 +324,7 @@ class StepRunner:
         components, writes = self._components, self._unfenced_writes
         if self._machine.job == "run":
             await writes.record_close_times()  # of the closing probes' writers
-            components.collector.begin_last_comparison()
+        components.collector.audit_stage = AuditStage.LAST_COMPARISON
         deadline = await writes.compute_deadline()
         read_seconds = components.timeline.get_time()
         if not self._context.spec.contract.compare_replicas:
@@ -336,7 +337,7 @@ class StepRunner:
             self._evidence.record_audit()
             await self._repeat_audit()
         if self._evidence.can_pass():
-            await components.collector.record_repairs()
+            await self._record_complete_audit()
 
     async def _repeat_audit(self) -> None:
         """The read-back, the closing probes, a move or a fault may have changed any replica."""

@@ -7,7 +7,7 @@ a restarted coordinator reads all notes, and then investigates the violations th
 import asyncio
 import contextlib
 import itertools
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -16,13 +16,13 @@ from msgspec import structs
 from stamphunt.findings.attribution import is_server_cut_off
 from stamphunt.findings.batch import FindingBatch
 from stamphunt.findings.content_changes import ContentChangeFilter
-from stamphunt.findings.inherited_damage import (
-    ComparableDamage,
-    InheritedDamage,
-    RemainingDamage,
-    ScriptDamage,
-)
 from stamphunt.findings.ledger import FindingLedger
+from stamphunt.findings.manifest import (
+    DamageFacts,
+    DamageManifest,
+    ManifestBuilder,
+    inherit_actions,
+)
 from stamphunt.findings.notes import (
     FindingNote,
     compress_note,
@@ -30,7 +30,13 @@ from stamphunt.findings.notes import (
     encode_note,
     split_into_notes,
 )
-from stamphunt.findings.table import FindingFacts, FindingTable, concatenate_tables, extract_facts
+from stamphunt.findings.table import (
+    AuditStage,
+    FindingFacts,
+    FindingTable,
+    concatenate_tables,
+    extract_facts,
+)
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge.client import HistoryClient
 from stamphunt.judge.protocol import EventBatch, EventRequest
@@ -47,9 +53,7 @@ _MAX_BATCH_VIOLATIONS = 4096
 _MAX_BATCH_BYTES = 16 << 20  # a scanner keeps as many invalid bytes per scan
 _TEMPLATES_PER_STEP = 128
 _VERIFIED_SECONDS_KEY = "audit/verified_seconds"
-_REMAINING_DAMAGE_KEY = "findings/remaining_damage"
-_SCRIPT_DAMAGE_KEY = "findings/script_damage"
-_MAX_SCRIPT_DIGEST_COUNT = 100_000  # more could exceed a request of etcd
+_MANIFEST_KEY = "findings/manifest"
 
 
 class FindingCollector:
@@ -78,27 +82,19 @@ class FindingCollector:
         self._progress = asyncio.Condition()
         self._slots = asyncio.Semaphore(_CONCURRENT_BATCHES)
         self._load_lock = asyncio.Lock()
-        self._has_action_waiver = any(item.action for item in self._spec.scenario.waivers)
-        self._is_loaded = note_directory is not None and not self._has_action_waiver
+        self._is_loaded = False
         self._stored_verified_seconds = StoredValue(context.metadata, _VERIFIED_SECONDS_KEY, float)
         # Only in `verify`: see `Finding.verified_seconds`.
         self._verified_seconds: float | None = None
-        self._stored_remaining = ChunkedValue(
-            context.metadata, _REMAINING_DAMAGE_KEY, RemainingDamage
-        )
-        self._stored_script_damage = StoredValue(context.metadata, _SCRIPT_DAMAGE_KEY, ScriptDamage)
-        self._script_damage = ScriptDamage()  # the stored value
-        self._inherited_damage = InheritedDamage(
-            context.spec.scenario.waivers, context.spec.continuation_index
-        )
-        self._comparable_damage = ComparableDamage(self._layout)  # only with an action waiver
-        self._repaired_addresses: set[int] = set()  # not reported since `begin_last_comparison`
+        self._stored_manifest = ChunkedValue(context.metadata, _MANIFEST_KEY, DamageManifest)
+        self._manifest = DamageManifest()  # from before this process
+        self._manifest_builder = ManifestBuilder(self._layout, context.spec.continuation_index)
+        self.audit_stage = AuditStage.LOAD  # of the findings that are reported now
         self.ledger = FindingLedger(
             self._layout, context.spec.scenario.waivers, context.spec.continuation_index
         )
         paths = sorted(note_directory.glob("*.note")) if note_directory else []
         self._note_numbers = itertools.count(int(paths[-1].stem) + 1 if paths else 0)
-        self._verified_tables: list[FindingTable] = []  # only in `verify`, with an action waiver
         for path in paths:
             self._add_note(decode_note(path.read_bytes()))
 
@@ -114,94 +110,54 @@ class FindingCollector:
     async def load(self) -> None:
         """Return once the ledger has the findings of all earlier coordinators."""
         async with self._load_lock:
-            if not self._is_loaded:
-                if self._has_action_waiver:
-                    self._inherited_damage.remaining = await self._stored_remaining.load_value()
-                    self._script_damage = await self._stored_script_damage.load_value()
-                    self._inherited_damage.script_damage = self._script_damage
+            if self._is_loaded:
+                return
+            if self._note_directory is not None or self._spec.continuation_index:
+                self._manifest = await self._stored_manifest.load_value()
+            if self._note_directory is not None:
+                self._verified_seconds = await self._stored_verified_seconds.load_value()
+            else:
                 positions = await self._history.take_generation()
                 await asyncio.gather(*map(self._load_notes, self._shards, positions))
-                if self._note_directory is not None:
-                    self._verified_seconds = await self._stored_verified_seconds.load_value()
-                self._is_loaded = True
+            self._is_loaded = True
 
-    def can_record_damage(self) -> bool:
-        """Return whether a waiver has an `action`, and the ledger can show all remaining damage.
+    async def record_complete_audit(
+        self, begin_seconds: float, script_digests: Mapping[int, set[int]]
+    ) -> None:
+        """Save the manifest, once `audit_stage` has checked all data since `begin_seconds`.
 
-        After an unwaived finding, the audit skips data.
+        `script_digests` are those of the wrong copies that it found, by the script's address.
         """
-        return self._has_action_waiver and not any(
-            item.waiver is None or item.unattributed_count for item in self.ledger.get_groups()
+        await self.load()
+        await self._stored_manifest.save_value(
+            self._manifest_builder.build_manifest(self._manifest, script_digests, self.audit_stage)
         )
-
-    async def record_script_damage(self, copy_digests: set[int]) -> None:
-        """A complete audit of the scripted files has found only the wrong copies `copy_digests`."""
-        if self.can_record_damage() and len(copy_digests) <= _MAX_SCRIPT_DIGEST_COUNT:
-            await self._save_script_damage(ScriptDamage(set(copy_digests)))
-
-    async def _save_script_damage(self, damage: ScriptDamage) -> None:
-        await self._stored_script_damage.save_value(damage)
-        self._script_damage = damage
-
-    async def record_complete_audit(self, begin_seconds: float) -> None:
-        """An audit has checked all data since `begin_seconds`, and its findings are durable."""
-        if not self._has_action_waiver:
-            return
-        if self._note_directory is not None:
-            await self.load()
-            if not self.can_record_damage():
-                return
-            rows = concatenate_tables(self._verified_tables).iterate_rows()
-            remaining = self._inherited_damage.compute_remaining(rows)
-            await self._stored_remaining.save_value(remaining)
         await self._stored_verified_seconds.save_value(begin_seconds)
-
-    def begin_last_comparison(self) -> None:
-        """Call it before a run compares all replicas again."""
-        if self._has_action_waiver and self._spec.contract.compare_replicas:
-            self._repaired_addresses = self._comparable_damage.list_addresses(
-                self.ledger.get_groups()
-            )
-
-    async def record_repairs(self) -> None:
-        """End the waivers of the blocks that the complete last comparison has found correct."""
-        if not self._repaired_addresses or self.ledger.count != self.ledger.waived_count:
-            return
-        comparable = self._comparable_damage.list_addresses(self.ledger.get_groups())
-        remaining, index = await self._stored_remaining.load_value(), self._spec.continuation_index
-        remaining.repair_indexes |= dict.fromkeys(self._repaired_addresses & comparable, index)
-        await self._stored_remaining.save_value(remaining)
 
     async def import_notes(self, note_directory: Path) -> None:
         """Report the findings of a verification as this run's own."""
         for path in sorted(note_directory.glob("*.note")):
             note = decode_note(path.read_bytes())
-            await self.report(list(note.samples.values()), [note.table], is_imported=True)
+            batch = FindingBatch.from_findings(list(note.samples.values()))
+            await self.report_batch(batch, [note.table], AuditStage.EARLIER_VERIFICATION)
 
     async def report(
-        self,
-        findings: Sequence[Finding],
-        tables: Sequence[FindingTable] = (),
-        is_imported: bool = False,
+        self, findings: Sequence[Finding], tables: Sequence[FindingTable] = ()
     ) -> None:
         """Like `report_batch`, for complete findings, and for rows that cannot be sampled."""
-        await self.report_batch(FindingBatch.from_findings(findings), tables, is_imported)
+        await self.report_batch(FindingBatch.from_findings(findings), tables)
 
     async def report_batch(
-        self, batch: FindingBatch, tables: Sequence[FindingTable] = (), is_imported: bool = False
+        self,
+        batch: FindingBatch,
+        tables: Sequence[FindingTable] = (),
+        stage: AuditStage | None = None,
     ) -> None:
-        """Return once the findings are durable and in the ledger."""
+        """Return once the findings are durable and in the ledger. `stage` is `audit_stage`."""
+        stage = self.audit_stage if stage is None else stage
         await self.load()
         table = concatenate_tables([await self._create_table(batch), *tables])
-        if self._note_directory is None and any(
-            map(self._script_damage.is_outdated_by, table.facts)
-        ):
-            await self._save_script_damage(ScriptDamage())
-        if self._repaired_addresses:
-            self._repaired_addresses.difference_update(table.addresses.tolist())
-        notes = await self._create_notes(batch, table)
-        for _, note in notes:
-            note.is_imported = is_imported
+        notes = await self._create_notes(batch, table, stage)
         await asyncio.gather(*itertools.starmap(self._commit_note, notes))
 
     async def wait_until_caught_up(self, positions: Sequence[int]) -> None:
@@ -217,12 +173,7 @@ class FindingCollector:
 
     async def _load_notes(self, shard: int, generation: int) -> None:
         async for note in self._iterate_notes(shard, generation):
-            self._inherited_damage.add_table(note.table, note.is_imported)
-            if self._note_directory is None:
-                self._apply_note(shard, note)
-            else:
-                self._inherited_damage.add_script_rows(note.table)
-                self._inherited_damage.add_known_damage(note.table)
+            self._apply_note(shard, note)
 
     async def _iterate_notes(self, shard: int, generation: int) -> AsyncIterator[FindingNote]:
         request = EventRequest(shard, 0, generation + 1, notes_only=True, wait_seconds=0.0)
@@ -284,7 +235,7 @@ class FindingCollector:
                 table = await self._create_table(batch)
                 if previous:
                     await previous
-                notes = await self._create_notes(batch, table)
+                notes = await self._create_notes(batch, table, AuditStage.LOAD)
             notes = notes or [(shard, FindingNote(table=concatenate_tables([])))]
             last_position = violations[end - 1].position
             is_whole = end == len(violations) or violations[end].position > last_position
@@ -310,34 +261,29 @@ class FindingCollector:
             seconds = None if is_known else self._verified_seconds
             return extract_facts(structs.replace(batch.templates[index], verified_seconds=seconds))
 
-        is_known = self._inherited_damage.select_known(table)
-        return table.replace_facts(is_known.astype(np.int64), create_facts)
+        is_known = np.array(list(map(bool, self._manifest.match_rows(table))), np.int64)
+        return table.replace_facts(is_known, create_facts)
 
     def _drop_unrelated_faults(self, finding: Finding) -> Finding:
         finding.faults = [e for e in finding.faults if is_server_cut_off(self._spec, e, finding)]
         return finding
 
     def _add_inherited_actions(self, table: FindingTable) -> FindingTable:
-        if not self._inherited_damage.has_damage:
+        if not self._manifest.facts:
             return table
-        numbers: dict[tuple[str, ...], int] = {}
-        variants = [
-            numbers.setdefault(tuple(self._inherited_damage.list_actions(row)), len(numbers))
-            for row in table.iterate_rows()
-        ]
-        actions = list(numbers)
+        numbers: dict[frozenset[DamageFacts], int] = {}
+        variants = [numbers.setdefault(i, len(numbers)) for i in self._manifest.match_rows(table)]
+        matches = list(numbers)
         return table.replace_facts(
             np.array(variants, np.int64),
-            lambda index, number: structs.replace(
-                table.facts[index], inherited_actions=actions[number]
-            ),
+            lambda index, number: inherit_actions(table.facts[index], matches[number]),
         )
 
     async def _create_notes(
-        self, batch: FindingBatch, table: FindingTable
+        self, batch: FindingBatch, table: FindingTable, stage: AuditStage
     ) -> list[tuple[int, FindingNote]]:
         """Return the shards and the notes of the new rows. `table` begins with those of `batch`."""
-        table = self.ledger.number_rows(self._add_inherited_actions(table))
+        table = self.ledger.number_rows(self._add_inherited_actions(table), stage)
         rows = np.flatnonzero(self.ledger.select_unrecorded(table))
         candidates = rows[rows < len(batch.addresses)]
         sampled = candidates[self.ledger.admit_samples(table.select_rows(candidates))]
@@ -353,9 +299,9 @@ class FindingCollector:
             finding.inherited_actions = list(facts.inherited_actions)
             self._drop_unrelated_faults(finding)
         if self._verified_seconds:
-            is_known = self._inherited_damage.select_known(table.select_rows(sampled))
-            for row in sampled[~is_known].tolist():
-                samples[row].verified_seconds = self._verified_seconds
+            matches = self._manifest.match_rows(table.select_rows(sampled))
+            for finding, match in zip(samples.values(), matches, strict=True):
+                finding.verified_seconds = None if match else self._verified_seconds
         shards = self._layout.get_shard(table.addresses[rows])
         return [
             (shard, note)
@@ -377,13 +323,7 @@ class FindingCollector:
         if not self.ledger.select_unrecorded(note.table).any():
             return  # a coordinator also reads its own notes from the journal
         self.ledger.add_table(note.table, note.samples)
-        if note.is_imported:
-            self._inherited_damage.add_table(note.table, is_imported=True)
-        if self._has_action_waiver and self._note_directory is not None:
-            self._verified_tables.append(note.table)
-        elif self._has_action_waiver:
-            self._inherited_damage.add_script_rows(note.table)
-            self._comparable_damage.add_table(note.table)
+        self._manifest_builder.add_table(note.table)
 
     def _apply_note(self, shard: int, note: FindingNote) -> None:
         self._add_note(note)

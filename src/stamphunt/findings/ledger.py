@@ -12,7 +12,7 @@ from msgspec import json, structs
 
 from stamphunt.findings.pair_set import PairSet
 from stamphunt.findings.sample import SampleBudget, SampleClass
-from stamphunt.findings.table import FindingFacts, FindingTable
+from stamphunt.findings.table import AuditStage, FindingFacts, FindingTable
 from stamphunt.findings.waivers import WaiverMatch, WaiverSet, WaiverState
 from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.findings import Finding, FindingGroup, FindingKind, FindingSource
@@ -127,7 +127,7 @@ class FindingLedger:
             for cause, group in self._groups.items()
         )
 
-    def number_rows(self, table: FindingTable) -> FindingTable:
+    def number_rows(self, table: FindingTable, stage: AuditStage = AuditStage.LOAD) -> FindingTable:
         """Set the facts that depend on the moment of the report, before `table` is journaled."""
         recurrences = np.zeros(len(table), np.int64)
         for (kind, source), rows in table.group_rows(lambda item: (item.kind, item.source)).items():
@@ -137,7 +137,10 @@ class FindingLedger:
         return table.replace_facts(
             recurrences,
             lambda index, number: structs.replace(
-                table.facts[index], recurrence=number, continuation_index=self._continuation_index
+                table.facts[index],
+                recurrence=number,
+                continuation_index=self._continuation_index,
+                audit_stage=stage,
             ),
         )
 

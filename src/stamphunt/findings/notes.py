@@ -40,7 +40,6 @@ class FindingNote(Struct, kw_only=True):
     samples: dict[int, Finding] = {}  # by row
     # This note and the earlier ones account for the shard's violations before this position.
     handled_position: int = 0
-    is_imported: bool = False  # from the verification that preceded a continuation
     # Of format 2: the blocks and contents of investigated violations that have no row.
     duplicates: list[tuple[int, int]] = []
 

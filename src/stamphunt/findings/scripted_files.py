@@ -59,7 +59,7 @@ def build_file_finding(
         statement += f". It would be legal with {setting}"
     subject = "The audit of a replica" if source == "audit" else _QUERY_NAMES[query.kind]
     has_name = violation.name in content.script.states[bounds.last_step].inodes
-    address, content_id = _make_ledger_key(entry.script_id)
+    address, content_id = make_ledger_key(entry.script_id)
     return Finding(
         kind=FindingKind.LOST_WRITE if (kind, source) == ("stale_read", "audit") else kind,
         file=entry.script_id.get_path(layout, violation.name.removesuffix(DELETED_SUFFIX)),
@@ -120,7 +120,7 @@ def _shows_refused_write(
     )
 
 
-def _make_ledger_key(script_id: ScriptId) -> tuple[int, int]:
+def make_ledger_key(script_id: ScriptId) -> tuple[int, int]:
     """Return an address and a content ID that no block has."""
     digest = xxh3_64_intdigest(struct.pack("<QQ", script_id.writer, script_id.number))
     file_index = _LEDGER_FILE_COUNT + digest % _LEDGER_FILE_COUNT

@@ -4,6 +4,7 @@ Rows with equal facts share them, so a row takes 24 bytes. Nothing here depends 
 """
 
 from collections.abc import Callable, Hashable, Iterator, Sequence
+from enum import IntEnum
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -31,13 +32,20 @@ Key = TypeVar("Key", bound=Hashable)
 _POSSIBLE_LOSS_KINDS = (FindingKind.STALE_READ, FindingKind.REPLICA_MISMATCH)
 
 
+class AuditStage(IntEnum):
+    """When a row was reported. A row of a later stage shows that the damage is still there."""
+
+    EARLIER_VERIFICATION = -1  # that of the files which a continuation takes over
+    LOAD = 0
+    FINAL_AUDIT = 1
+    LAST_COMPARISON = 2
+
+
 class ScriptFacts(Struct, frozen=True, array_like=True):
     """Identifies the damage of a scripted file. The fields are those of `ScriptEvidence`."""
 
-    offset: int
-    length: int
     copy_digests: tuple[int, ...]
-    event_ids: tuple[str, ...]  # of `Finding.faults`
+    reply_digests: tuple[int, ...]
 
 
 class FindingFacts(Struct, frozen=True, array_like=True):
@@ -59,6 +67,8 @@ class FindingFacts(Struct, frozen=True, array_like=True):
     sequence_event_ids: tuple[str, ...] = ()  # of `list_last_sequence`
     script: ScriptFacts | None = None
     ordering_staleness_seconds: float | None = None
+    correct_servers: tuple[str, ...] = ()  # sorted
+    audit_stage: AuditStage = AuditStage.LOAD
 
     @property
     def kind(self) -> FindingKind:
@@ -183,13 +193,9 @@ def extract_facts(finding: Finding) -> FindingFacts:
         recurrence=finding.recurrence,
         continuation_index=finding.continuation_index,
         sequence_event_ids=tuple(event.id for event in events),
-        script=_extract_script_facts(finding),
+        script=ScriptFacts(tuple(script.copy_digests), tuple(script.reply_digests))
+        if script
+        else None,
         ordering_staleness_seconds=finding.ordering_staleness_seconds,
+        correct_servers=tuple(sorted(i.server for i in finding.replicas if i.state == "correct")),
     )
-
-
-def _extract_script_facts(finding: Finding) -> ScriptFacts | None:
-    if (script := finding.script) is None:
-        return None
-    event_ids = tuple(event.id for event in finding.faults)
-    return ScriptFacts(script.offset, script.length, tuple(script.copy_digests), event_ids)

@@ -160,10 +160,10 @@ class Finding(Struct, kw_only=True):
     # Run seconds, not before the reply that had the content. No later fault can be the cause.
     reply_seconds: float | None = None
     write_seconds: float | None = None  # an estimate of when the expected content was written
-    # Of `verify`, if a waiver names an action: the run seconds after which an earlier, complete
-    # audit found the data correct. No fault that had ended by then can be the cause.
+    # Of `verify`: the run seconds after which an earlier, complete audit did not find this damage.
+    # No fault that had ended by then can be the cause.
     verified_seconds: float | None = None
-    # The waivers' actions that caused this damage in a run that this one continues.
+    # The actions that caused this damage, if an earlier audit found it: see `DamageManifest`.
     inherited_actions: list[str] = []
     waiver: str | None = None  # the reason, if a waiver covers the finding
     seconds: float = 0.0  # run seconds at which it was reported

@@ -129,6 +129,7 @@ class ScriptEvidence(Struct, kw_only=True):
     steps: list[StepRecord]
     # Of an audit, or of the copies that explain a read-back. See `ScriptInspection`.
     copy_digests: list[int] = []
+    reply_digests: list[int] = []  # of a read-back's answer
 
 
 class ScriptExplanation(Struct, kw_only=True):

@@ -10,6 +10,7 @@ from stamphunt.audit.scanner import scan
 from stamphunt.audit.worker.observation import Observation
 from stamphunt.findings import sample
 from stamphunt.findings.ledger import FindingLedger
+from stamphunt.findings.table import AuditStage
 from stamphunt.judge.protocol import OperationQuery
 from stamphunt.metadata import chunked_value
 from stamphunt.model.content import make_stamp
@@ -187,10 +188,12 @@ async def test_repair_ends_the_waiver_of_a_block_beyond_the_sample(
         findings = [
             structs.replace(make_finding(n, server=KILL.node), faults=[KILL]) for n in range(40)
         ]
+        run.audit_stage = AuditStage.FINAL_AUDIT
         await run.report(findings)
-        run.begin_last_comparison()
+        await run.record_complete_audit(5.0, {})
+        run.audit_stage = AuditStage.LAST_COMPARISON
         await run.report([] if is_repaired else findings)
-        await run.record_repairs()
+        await run.record_complete_audit(5.0, {})
         continuation = create_collector(cluster, 1)
         await continuation.report([make_finding(39, server=KILL.node)])
     assert 39 not in [item.address for item in run.ledger.findings]

@@ -10,8 +10,8 @@ from stamphunt.findings.table import extract_facts
 from stamphunt.model.fault_event import FaultEvent
 from stamphunt.model.findings import ScriptEvidence, Stamp
 from tests.audit.recheck.test_recheck_queue import EARLY
-from tests.findings.test_inherited_damage import WAIVERS
 from tests.findings.test_ledger import make_finding
+from tests.findings.test_manifest import WAIVERS
 from tests.independent.heal.test_delayed_audit_queries import compare_readable_copies
 from tests.support.audit import start_cluster
 
@@ -51,6 +51,7 @@ def create_script_finding(source, step_number, faults):
     script = ScriptEvidence(
         offset=step_number, length=1, expected_bytes=b"x", expected_size=10, synced_step=9, steps=[]
     )
+    script.copy_digests = [step_number] if source == "audit" else []
     return structs.replace(
         make_finding(7, server=KILL.node),
         source=source,
@@ -64,7 +65,11 @@ def create_script_finding(source, step_number, faults):
 async def test_damage_of_a_scripted_file_after_its_verification_is_not_waived(tmp_path, source):
     async with start_cluster(tmp_path) as cluster:
         await create_collector(cluster, 0).report([create_script_finding(source, 9, [KILL])], [])
+        verification = create_collector(cluster, 1)
+        await verification.report([create_script_finding("audit", 9, [KILL])], [])
+        await verification.record_complete_audit(5.0, {7: {9}})
         collector = create_collector(cluster, 1)
-        await collector.report([create_script_finding("audit", 9, [KILL])], [], is_imported=True)
+        await collector.report([create_script_finding("audit", 9, [])], [])
+        assert not collector.ledger.has_final_failure()
         await collector.report([create_script_finding("audit", 2, [])], [])
     assert [finding.waiver for finding in collector.ledger.findings] == [None]

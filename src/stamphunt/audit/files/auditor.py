@@ -113,7 +113,6 @@ class ScriptShardAuditor:
         self._random = Random(self._spec.scenario.seed)
         self.compared_count = 0  # of scripts
         # At the end of the audited part of the log. A lost host can journal more about them later.
-        self.has_running_scripts = False
 
     def get_evidence(self) -> FileEvidence:
         if self._context.is_verify:
@@ -232,7 +231,7 @@ class ScriptShardAuditor:
 
     async def _update_copy_digests(self, entries: list[ScriptEntry]) -> None:
         """The read-back may have changed or repaired the damage of a reported script."""
-        if self._environment.collector.can_record_damage():
+        if self._environment.ledger.count == self._environment.ledger.waived_count:
             entries = [item for item in entries if item.script_id in self._queue.reported_ids]
             inspections = await gather_results(map(self._environment.inspect_copies, entries))
             for entry, inspection in zip(entries, inspections, strict=True):
@@ -355,9 +354,7 @@ class ScriptShardAuditor:
             cursor = page.cursor
             self._add_results([page.counts])
             yield page.ended
-        running = cursor.list_running_scripts()
-        self.has_running_scripts = bool(running)
-        yield running
+        yield cursor.list_running_scripts()
 
     async def _load_progress(self) -> None:
         async with self._lock:

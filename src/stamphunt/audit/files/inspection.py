@@ -4,12 +4,12 @@ import asyncio
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from operator import attrgetter
 from typing import NamedTuple
 
-from msgspec import Struct, msgpack, structs
+from msgspec import Struct, msgpack
 from xxhash import xxh3_64_intdigest
 
 from stamphunt.audit.timeouts import get_read_timeout
@@ -75,6 +75,8 @@ class ScriptInspection:
     copies: dict[tuple[FileExtent, int], list[IllegalAnswer]] = field(default_factory=dict)
     errors: list[str] = field(default_factory=list)
     unplaced_name: str = ""  # of a file with synced bytes, for which the store names no server
+    # How many copies each extent with an item for UNLISTED_SERVER lacks.
+    unlisted_counts: dict[FileExtent, int] = field(default_factory=dict)
 
     def is_clean(self) -> bool:
         return not (self.errors or self.unplaced_name or any(self.copies.values()))
@@ -98,7 +100,7 @@ class ScriptInspection:
             for key, items in self.copies.items()
             if key[0] in extents
         }
-        return ScriptInspection(self.locations, copies)
+        return replace(self, copies=copies)
 
     def select_explaining(self, illegal: IllegalAnswer) -> "ScriptInspection":
         """Keep the answers that are wrong in the same way as `illegal`, a client's answer."""
@@ -107,18 +109,19 @@ class ScriptInspection:
             key: [item for item in items if get_key(item) == get_key(illegal)]
             for key, items in self.copies.items()
         }
-        return ScriptInspection(self.locations, copies)
+        return replace(self, copies=copies)
 
     def compute_digests(self, script_id: ScriptId) -> set[int]:
         """Return a digest of each illegal answer.
 
         Equal answers of several copies are numbered, so a copy keeps its digests when it moves.
         """
-        counts = Counter(
-            data for items in self.copies.values() for data in set(map(_encode_answer, items))
-        )
+        counts = Counter[bytes]()
+        for (extent, server), items in self.copies.items():
+            count = self.unlisted_counts[extent] if server == UNLISTED_SERVER else 1
+            counts.update(dict.fromkeys(map(_encode_answer, items), count))
         return {
-            xxh3_64_intdigest(msgpack.encode((script_id, data, number)))
+            _compute_digest(script_id, data, number)
             for data, count in counts.items()
             for number in range(count)
         }
@@ -280,6 +283,8 @@ class ScriptInspector:
                 name, copies = extent.name, answers[extent].values()
                 if illegal := judge_under_replication(script, bounds, name, location, copies):
                     inspection.copies[extent, UNLISTED_SERVER] = [illegal]
+                    count = contract.replica_count - len(set(location.servers))
+                    inspection.unlisted_counts[extent] = max(count, 1)
             elif not location.servers and needs_copies(script, bounds, extent.name, location):
                 inspection.unplaced_name = extent.name
         return inspection
@@ -383,7 +388,18 @@ class ScriptInspector:
         raise last_error
 
 
+def compute_answer_digest(script_id: ScriptId, illegal: IllegalAnswer) -> int:
+    """It equals the digest of the first copy that gives the same answer."""
+    return _compute_digest(script_id, _encode_answer(illegal), 0)
+
+
+def _compute_digest(script_id: ScriptId, encoded_answer: bytes, copy_number: int) -> int:
+    return xxh3_64_intdigest(msgpack.encode((script_id, encoded_answer, copy_number)))
+
+
 def _encode_answer(illegal: IllegalAnswer) -> bytes:
-    """Omit the fields that can depend on the server."""
-    answer = structs.replace(illegal.answer, identity=None, attributes="", rejection="")
-    return msgpack.encode((illegal.query, answer))
+    """Omit what can depend on the server. Manifests store digests of this encoding."""
+    query, answer = illegal.query, illegal.answer
+    content = answer.byte_count, answer.pieces, answer.truncated_digest
+    metadata = answer.exists, answer.size, sorted(answer.names), answer.error
+    return msgpack.encode((query.kind, query.name, query.offset, query.length, content, metadata))

@@ -95,16 +95,12 @@ class ScriptRecheckQueue:
         self.unplaced_names: dict[ScriptId, str] = {}
         self.retried_copy_count = 0
         self.reported_ids: set[ScriptId] = set()
-        self._digests: dict[ScriptId, set[int]] = {}  # of the wrong copies of `reported_ids`
-
-    @property
-    def copy_digests(self) -> set[int]:
-        return set[int]().union(*self._digests.values())
+        self.copy_digests: dict[ScriptId, set[int]] = {}  # of the wrong copies of `reported_ids`
 
     def update_digests(self, script_id: ScriptId, inspection: ScriptInspection) -> None:
         """Damage that has been repaired is new damage if it returns."""
-        known = set() if inspection.is_clean() else self._digests.get(script_id, set())
-        self._digests[script_id] = known | inspection.compute_digests(script_id)
+        known = self.copy_digests[script_id] if inspection.errors else set()
+        self.copy_digests[script_id] = known | inspection.compute_digests(script_id)
 
     @property
     def is_busy(self) -> bool:
@@ -214,7 +210,7 @@ class ScriptRecheckQueue:
         self.retried_copy_count += len(inspection.copies)
         if any(copy.finding for copy in suspect.copies.values()):
             self.reported_ids.add(script_id)
-            self._digests.setdefault(script_id, set()).update(digests)
+            self.copy_digests.setdefault(script_id, set()).update(digests)
         if inspection.unplaced_name:
             self.unplaced_names[script_id] = inspection.unplaced_name
 
@@ -306,7 +302,7 @@ class ScriptRecheckQueue:
             if copy.finding and illegal.violation.start < copy.illegal.violation.start:
                 last_events = self._faults.health.get_last_events(location.servers, 1)
                 if last_events != copy.finding.faults[-1:]:
-                    copy.finding = None  # waivers need the offset that the new fault has left
+                    copy.finding = None  # the new fault may have caused another kind of damage
             if copy.location == location and not (copy.finding or copy.is_beyond_file or is_cached):
                 candidates.append((copy, copy.read_seconds))
             else:

@@ -1,6 +1,10 @@
 """Adds the replicas, the faults and the times to the findings of scripted files."""
 
-from stamphunt.audit.files.inspection import ScriptInspection, ScriptInspector
+from stamphunt.audit.files.inspection import (
+    ScriptInspection,
+    ScriptInspector,
+    compute_answer_digest,
+)
 from stamphunt.findings.attribution import select_faults
 from stamphunt.findings.collector import FindingCollector
 from stamphunt.findings.requests import create_request
@@ -75,6 +79,7 @@ class FileReporter:
         if source == "read_back" and finding.script:
             digests = inspection.select_explaining(illegal).compute_digests(entry.script_id)
             finding.script.copy_digests = sorted(digests)
+            finding.script.reply_digests = [compute_answer_digest(entry.script_id, illegal)]
         if source == "audit" and finding.script:
             digests = inspection.select_similar(illegal).compute_digests(entry.script_id)
             finding.script.copy_digests = sorted(digests)

@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Iterator, Sequence
 
 import numpy as np
+from xxhash import xxh3_64_intdigest
 
 from stamphunt.judge.files.entries import FileAnswer, KnownBytes
 from stamphunt.judge.files.generator import generate_script
@@ -64,7 +65,8 @@ class ScriptContent:
                 continue
             pieces.append(piece)
             if unknown_count >= _MAX_UNKNOWN_BYTES:
-                break
+                digest = xxh3_64_intdigest(data)
+                return FileAnswer(byte_count=len(data), pieces=pieces, truncated_digest=digest)
         return FileAnswer(byte_count=len(data), pieces=pieces)
 
     def decode_range(

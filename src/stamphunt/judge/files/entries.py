@@ -43,6 +43,7 @@ class FileAnswer(Struct, array_like=True):
     identity: tuple[int, int] | None = None  # of a copy's `stat`: see `IdentifiedReplicaFile`
     attributes: str = ""  # of a copy's `stat`: see `FileAttributeReader`
     rejection: str = ""  # of a copy's `stat`: see `ExtentValidator`
+    truncated_digest: int = 0  # of all bytes of a read whose `pieces` end early
 
 
 class TimeSpan(Struct, frozen=True, array_like=True):

@@ -229,10 +229,14 @@ def judge_copies(
     if is_tail and not references:
         references = [copies[server] for server in results]
     for read in (q for copy in references[:1] for q in copy if q.kind is QueryKind.READ):
-        reads = [copy[read] for copy in references]
+        reads = [_drop_digest(copy[read]) for copy in references]
         common = max(reads, key=reads.count)
         for server, items in results.items():
-            if (answer := copies[server][read]) == common or answer.error or common.error:
+            if (
+                _drop_digest(answer := copies[server][read]) == common
+                or answer.error
+                or common.error
+            ):
                 continue
             violation = _compare_reads(content, read, answer, common)
             shorter_end = read.offset + min(answer.byte_count, common.byte_count)
@@ -252,9 +256,9 @@ def judge_excess(
     A store may keep truncated bytes there, but they must not depend on the replica.
     """
     readable = {server: answers[server] for server in sorted(answers) if not answers[server].error}
-    replies, results = list(readable.values()), {}
+    replies, results = list(map(_drop_digest, readable.values())), {}
     for server, answer in readable.items():
-        if answer != (common := max(replies, key=replies.count)):
+        if _drop_digest(answer) != (common := max(replies, key=replies.count)):
             item = _compare_reads(content, read, answer, common)
             if item.start >= max(_list_legal_sizes(content.script, bounds, read.name)):
                 results[server] = IllegalAnswer(
@@ -311,6 +315,11 @@ def find_shared_copies(
         for server, key in keys.items()
         if counts[key] > 1
     }
+
+
+def _drop_digest(answer: FileAnswer) -> FileAnswer:
+    """A difference beyond the pieces has no offset, so it may lie where any bytes are legal."""
+    return structs.replace(answer, truncated_digest=0)
 
 
 def _explains_difference(illegal: IllegalAnswer, offset: int, shorter_end: int) -> bool:

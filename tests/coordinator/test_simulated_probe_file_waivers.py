@@ -1,4 +1,4 @@
-"""A wrong pass that remains: a repaired probe file."""
+"""Waived damage of the probe file is repaired during a continuation."""
 
 from functools import partial
 from operator import methodcaller
@@ -6,7 +6,6 @@ from operator import methodcaller
 import pytest
 
 from stamphunt.coordinator.probe_file_audit import ProbeFileAudit
-from tests.coordinator.test_simulated_known_limits import mark_open_defect
 from tests.support.simulation.whole_run.adapter import SimulatedTarget
 from tests.support.simulation.whole_run.cases import Case
 from tests.support.simulation.whole_run.pool import run_cases
@@ -63,10 +62,7 @@ def repair_probe_block_in_continuation(returns):
     SimulatedRun._run_follow_up = continue_and_verify
 
 
-@pytest.mark.parametrize(
-    ("returns", "expected"),
-    [(False, "pass"), pytest.param(True, "fail", marks=mark_open_defect("no repair is recorded"))],
-)
+@pytest.mark.parametrize(("returns", "expected"), [(False, "pass"), (True, "fail")])
 def test_repair_of_the_probe_file_during_a_run_ends_its_waiver(returns, expected):
     case = Case(
         0,
