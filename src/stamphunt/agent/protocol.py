@@ -3,6 +3,8 @@
 from msgspec import Struct
 
 from stamphunt.model.run_events import RunEvent
+from stamphunt.model.scenario import Scenario
+from stamphunt.model.scenario_update import ScenarioUpdate
 from stamphunt.model.sides import Node
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.transport.method import Method
@@ -64,6 +66,11 @@ class FaultRequest(Struct):
     server: str  # a name, an index or "metadata"
 
 
+class UpdateRequest(Struct):
+    request_id: str  # random, and the same in each retry
+    scenario: Scenario
+
+
 GET_REPORT: Method[ReportRequest, AgentReport] = Method(
     "agent.get_report", ReportRequest, AgentReport
 )
@@ -81,6 +88,10 @@ NOTIFY_OWNER: Method[RunEvent, str] = Method("agent.notify_owner", RunEvent, str
 COLLECT_LOGS: Method[str, str] = Method("agent.collect_logs", str, str)
 RECORD_FAULT: Method[FaultRequest, FaultEvent] = Method(
     "coordinator.record_fault", FaultRequest, FaultEvent
+)
+# The reply is None if nothing differs.
+UPDATE_SCENARIO: Method[UpdateRequest, ScenarioUpdate | None] = Method(
+    "coordinator.update_scenario", UpdateRequest, ScenarioUpdate | None
 )
 
 HEARTBEAT_INTERVAL_SECONDS = 1.0

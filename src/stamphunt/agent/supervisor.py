@@ -23,6 +23,7 @@ from stamphunt.agent.spawner import (
 )
 from stamphunt.model.content import WRITER_LIMIT
 from stamphunt.model.errors import ConfigurationError, RunAbortedError
+from stamphunt.model.exit_codes import EXIT_RESTART
 from stamphunt.model.output_files import (
     get_log_path,
 )
@@ -217,7 +218,10 @@ class Supervisor:
                 child.is_spawned = child.is_ready = child.is_killed = child.is_unkillable = False
                 child.pid = 0
                 _add_cpu_seconds(self._exited_cpu, child, event.cpu_seconds)
-                self._restart_child(child, None if was_killed else event.exit_code)
+                is_planned = was_killed or (
+                    child.process.kind == "coordinator" and event.exit_code == EXIT_RESTART
+                )
+                self._restart_child(child, None if is_planned else event.exit_code)
         _notify_waiters(child)
 
     def _restart_child(self, child: _Child, crash_exit_code: int | None) -> None:

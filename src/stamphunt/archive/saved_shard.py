@@ -21,7 +21,7 @@ from stamphunt.model.output_files import FINDINGS_TEXT_FILE
 from stamphunt.model.run import RunSpec
 from stamphunt.model.stored_json import read_json
 from stamphunt.runtime.disk import sync_directory
-from stamphunt.runtime.run_directory import read_spec
+from stamphunt.runtime.run_directory import read_updated_spec
 
 HISTORY_DIRECTORY = "history"
 
@@ -104,7 +104,7 @@ def has_saved_history(run_directory: Path, spec: RunSpec) -> bool:
 
 def open_saved_run(run_directory: Path) -> tuple[RunSpec, list[SavedShard]]:
     """Raises ConfigurationError unless the run has saved its history."""
-    spec = read_spec(run_directory)
+    spec = read_updated_spec(run_directory)
     shards = [SavedShard(run_directory, shard) for shard in range(spec.layout.shard_count)]
     if any(shard.directory.exists() for shard in shards):
         return spec, shards

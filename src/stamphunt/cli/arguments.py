@@ -173,6 +173,19 @@ def _add_run_commands(commands: _Commands) -> None:
     finish.add_argument("directory", type=Path, metavar="DIR", help=_RUN_OR_CAMPAIGN_HELP)
     _add_machine_options(finish)
 
+    update = commands.add(
+        "update",
+        "update:update_scenario",
+        "apply a scenario's rate, duration, faults and waivers to a running run",
+    )
+    update.add_argument("location", type=Path, metavar="DIR", help=_LOCATION_HELP)
+    update.add_argument("scenario", metavar="SCENARIO", help=_SCENARIO_HELP)
+    update.add_argument("--duration", metavar="30s", help="replace the duration of the load")
+    update.add_argument("--seed", type=_parse_index, metavar="N", help="as given to `run`")
+    update.add_argument(
+        "--bug", action="append", default=[], metavar="NAME[=PROBABILITY]", help="as given to `run`"
+    )
+
     clean = commands.add(
         "clean", "runs:remove_run_data", "remove a run's files from the store and the nodes"
     )

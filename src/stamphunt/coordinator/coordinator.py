@@ -24,6 +24,7 @@ from stamphunt.coordinator.result_files import ResultFiles
 from stamphunt.coordinator.startup import load_coordinator_state
 from stamphunt.coordinator.state import STATE_KEY, CoordinatorState
 from stamphunt.coordinator.steps import StepRunner, run_in_background
+from stamphunt.coordinator.updater import ScenarioUpdater
 from stamphunt.coordinator.watchdog import ServiceMonitor
 from stamphunt.faults.timeline import Timeline
 from stamphunt.metadata.rollback import RollbackDetector
@@ -55,6 +56,7 @@ class Coordinator:
         self._rollback_detector = RollbackDetector(
             context.metadata, context.machine_directory / HEARTBEAT_VERSION_FILE
         )
+        self._updater = ScenarioUpdater(context, self._timeline)
         self._activities: dict[Activity, asyncio.Task[None]] = {}
         context.network.register(protocol.RECORD_FAULT, lambda item, _: self._record_fault(item))
 
@@ -76,6 +78,7 @@ class Coordinator:
             asyncio.TaskGroup() as group,
         ):
             while step := self._machine.step:
+                await self._updater.wait_until_idle()
                 await self._run_step(step, group)
             self._update_activities(group)
             if notifying and self._files.has_final_verdict():
@@ -87,6 +90,7 @@ class Coordinator:
     async def _load_run(self) -> None:
         context = self._context
         await self._rollback_detector.check_store()
+        await self._updater.apply_stored_updates()
         state = await load_coordinator_state(context, self._stored_state, self._is_verify)
         await self._timeline.load()
         self._components = components = Components(context, self._timeline, self._is_verify)
@@ -104,9 +108,10 @@ class Coordinator:
         self._machine = machine = PhaseMachine(context.spec, job, state)
         if state.phase in ("heal_window", "final_audit"):
             announce_end_of_load(context, self._timeline)
-        evidence = EvidenceCollector(components, machine)
+        evidence = EvidenceCollector(components, machine, self._updater.updates)
         self._publisher = Publisher(components, machine, evidence, self._files)
         self._runner = StepRunner(components, machine, evidence, self._publisher, is_store_settled)
+        self._updater.accept_requests(machine, components.monitor)
         self._is_loaded.set()
 
     async def _run_step(self, step: Step, group: asyncio.TaskGroup) -> None:

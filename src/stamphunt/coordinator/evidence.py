@@ -1,6 +1,7 @@
 """Collects a run's evidence from the coordinator's components."""
 
 from collections import Counter
+from collections.abc import Sequence
 
 from msgspec import structs
 
@@ -25,13 +26,17 @@ from stamphunt.model.evidence import (
     RunEvidence,
 )
 from stamphunt.model.obligations import AccountName, ObligationAccount, Obligations
+from stamphunt.model.scenario_update import ScenarioUpdate
 from stamphunt.runtime.exemptions import ExemptionCounter
 
 
 class EvidenceCollector:
     """A part of the evidence stays absent until the step that establishes it has recorded it."""
 
-    def __init__(self, components: Components, machine: PhaseMachine) -> None:
+    def __init__(
+        self, components: Components, machine: PhaseMachine, updates: Sequence[ScenarioUpdate] = ()
+    ) -> None:
+        self._updates = list(updates)
         self._components = components
         self._machine = machine
         self._history: HistoryEvidence | None = None
@@ -134,6 +139,7 @@ class EvidenceCollector:
             probes=self._probes,
             audit=self._get_audit_evidence(),
             files=components.files.final_evidence,
+            scenario_updates=self._updates,
             obligations=heal_accounts | self._obligations | components.files.get_obligations(),
         )
 

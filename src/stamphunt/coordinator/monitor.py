@@ -27,7 +27,7 @@ from stamphunt.faults.timeline import Timeline
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.stored_value import StoredValue
 from stamphunt.model.errors import ConfigurationError
-from stamphunt.model.fault_event import CHECKER_PROCESS_DETAIL
+from stamphunt.model.fault_event import CHECKER_PROCESS_DETAIL, RESTART_ACTION
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.roles import Role
 from stamphunt.model.run import COORDINATOR, METADATA_PROCESS, select_metadata_machines
@@ -36,7 +36,8 @@ from stamphunt.runtime.tasks import gather_results
 from stamphunt.targets.server_registry import ServerRegistry
 from stamphunt.transport.method import Method, Request, Response, RpcError
 
-OUTAGE_ACTIONS = "crash", "unreachable", "metadata_outage"  # one of each node can be open
+# One of each node can be open.
+OUTAGE_ACTIONS = "crash", "unreachable", "metadata_outage", RESTART_ACTION
 
 _INJECTION_TIMEOUT_SECONDS = 30.0
 _STARTUP_POLL_SECONDS = 0.05

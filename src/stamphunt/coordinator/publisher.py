@@ -267,6 +267,7 @@ class Publisher:
             self._template,
             verdict=outcome,
             reasons=reasons,
+            scenario_updates=evidence.scenario_updates,
             counts=compute_counts(shards, audit, heals.met),
             accounting=evidence.sum_accounting(),
             accounting_during_faults=evidence.sum_accounting(during_faults=True),

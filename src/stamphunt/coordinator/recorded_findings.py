@@ -33,7 +33,8 @@ def read_recorded_status(directory: Path, spec: RunSpec) -> Verdict:
     if not statuses and (directory / STATUS_FILE).exists():
         status.phase = "prefill"  # the phase is lost, so the run may have written to the store
     if not status.finding_count or (status.verdict != "fail" and read_unwaived_damage(directory)):
-        ledger = FindingLedger(spec.layout, spec.scenario.waivers, spec.continuation_index)
+        waivers = status.waivers if status.scenario_updates else spec.scenario.waivers
+        ledger = FindingLedger(spec.layout, waivers, spec.continuation_index)
         for finding in read_findings(directory):
             ledger.restore_finding(finding)
         set_finding_groups(status, ledger.get_groups())

@@ -33,5 +33,7 @@ def _may_have_open_faults(directory: Path, spec: RunSpec) -> bool:
     status = read_recorded_status(directory, spec)
     if status.phase == "done":
         return any(event.planned and event.end_seconds is None for event in status.faults)
-    has_faults = bool(spec.scenario.faults or spec.scenario.fault_generator)
+    has_faults = bool(
+        spec.scenario.faults or spec.scenario.fault_generator or status.scenario_updates
+    )
     return has_faults and status.phase != "starting"

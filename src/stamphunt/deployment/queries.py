@@ -1,4 +1,4 @@
-"""Commands that talk to a run from outside: `fault` and a cluster's `status`."""
+"""Commands that talk to a run from outside: `fault`, `update` and a cluster's `status`."""
 
 import asyncio
 import secrets
@@ -18,13 +18,15 @@ from stamphunt.metadata.retry import retry_until_available
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.output_files import CAMPAIGN_FILE, CLUSTER_LINK
 from stamphunt.model.run import COORDINATOR
+from stamphunt.model.scenario import Scenario
+from stamphunt.model.scenario_update import ScenarioUpdate
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.model.verdict import Verdict
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import Disk
 from stamphunt.runtime.run_directory import get_running_pid, list_campaign_runs, read_spec
 from stamphunt.transport.credentials import TOKEN_FILE, Credentials
-from stamphunt.transport.method import RemoteError, RpcError
+from stamphunt.transport.method import Method, RemoteError, Request, RpcError
 
 T = TypeVar("T")
 
@@ -45,19 +47,29 @@ def read_cluster_status(cluster_file: Path) -> Verdict:
 
 
 def record_fault(location: Path, begin: bool, server: str) -> FaultEvent:
-    run = _require_running_run(location)
     request = protocol.FaultRequest(secrets.token_hex(6), begin, server)
+    return _send_request(location, protocol.RECORD_FAULT, request)
 
-    async def call_coordinator(context: NodeContext) -> FaultEvent:
+
+def request_update(location: Path, scenario: Scenario) -> ScenarioUpdate | None:
+    """Return once the update is durable and in effect, or None if `scenario` changes nothing."""
+    request = protocol.UpdateRequest(secrets.token_hex(6), scenario)
+    return _send_request(location, protocol.UPDATE_SCENARIO, request)
+
+
+def _send_request(location: Path, method: Method[Request, T], request: Request) -> T:
+    """Repeat `request` until a coordinator answers."""
+
+    async def call_until_answered(context: NodeContext) -> T:
         while True:
             try:
-                return await context.network.call(COORDINATOR, protocol.RECORD_FAULT, request, None)
+                return await context.network.call(COORDINATOR, method, request, None)
             except RemoteError as error:
                 raise ConfigurationError(str(error).partition(": ")[2]) from error
             except RpcError:
                 await asyncio.sleep(0.2)  # the coordinator may be restarting
 
-    return query_run(run, call_coordinator)
+    return query_run(_require_running_run(location), call_until_answered)
 
 
 def _require_running_run(location: Path) -> MachineRun:

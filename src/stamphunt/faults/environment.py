@@ -35,7 +35,7 @@ def enter_fault_namespaces(spec: RunSpec) -> None:
         if any(has_real_disk(spec, role, has_services=True) for role in ROLES):
             call_libc("unshare", _CLONE_NEWNS)
             call_libc("mount", None, b"/", None, ctypes.c_ulong(_MS_REC | _MS_SLAVE), None)
-        if _needs_private_network(spec.scenario):
+        if needs_private_network(spec.scenario):
             call_libc("unshare", _CLONE_NEWNET)
             with socket.socket() as control:
                 fcntl.ioctl(control, _SIOCSIFFLAGS, struct.pack("16sh22x", b"lo", _IFF_UP))
@@ -58,7 +58,7 @@ def join_network_namespace(pid: int) -> None:
         ) from error
 
 
-def _needs_private_network(scenario: Scenario) -> bool:
+def needs_private_network(scenario: Scenario) -> bool:
     if any(map(cuts_off_node, scenario.faults)):
         return True
     generator = scenario.fault_generator

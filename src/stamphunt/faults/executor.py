@@ -18,13 +18,13 @@ from msgspec import DecodeError, Struct, json, structs
 
 from stamphunt.faults.actions import partition
 from stamphunt.faults.actions.node import LateExits, NodeFaults
+from stamphunt.faults.checked_faults import CheckedFaults
 from stamphunt.faults.host_config import HostConfig
 from stamphunt.faults.links.emulated import EmulatedLinks
 from stamphunt.faults.links.packets import PacketLinks
 from stamphunt.faults.links.rules import is_emulated_metadata_fault, list_order_machines
 from stamphunt.faults.protocol import (
     END_FAULTS,
-    GET_CAPABILITIES,
     GET_FAULT_AGES,
     GET_SET_STATUS,
     HAS_UNFINISHED_FAULTS,
@@ -41,10 +41,8 @@ from stamphunt.faults.protocol import (
     ReplicaSetStatus,
 )
 from stamphunt.faults.requirements import describe_node, list_local_nodes
-from stamphunt.faults.validation import GENERATED_ACTIONS, find_capabilities
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.output_files import FAULTS_DIRECTORY
-from stamphunt.model.roles import ROLES
 from stamphunt.model.sides import Node
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import replace_file
@@ -115,7 +113,7 @@ class FaultExecutor:
         )
         # `verify` needs no host configuration, but cannot bring the user's nodes back without it.
         self._lacks_hooks = context.is_verify and not has_services and host_config.path is None
-        self._actions = {role: self._spec.scenario.get_fault_actions(role) for role in ROLES}
+        self._checked = CheckedFaults(context, host_config, has_services, self._list_faulted_nodes)
         self._faults: dict[str, _Fault] = {}  # until their file says that they have ended
         self._ended_times: dict[str, tuple[float, float]] = {}  # when it was applied, and undone
         self._tasks = TaskSet()
@@ -134,12 +132,6 @@ class FaultExecutor:
         )
         context.network.register(GET_FAULT_AGES, lambda fault_id, _: self._get_ages(fault_id))
         context.network.register(GET_SET_STATUS, lambda servers, _: self._query_set_status(servers))
-        context.network.register(
-            GET_CAPABILITIES,
-            lambda role, _: asyncio.to_thread(
-                find_capabilities, context.spec, context.index, host_config, has_services, role
-            ),
-        )
         context.metrics.add_gauge(
             "active_faults", "Faults in effect on this machine", lambda: len(self._tasks)
         )
@@ -222,6 +214,10 @@ class FaultExecutor:
                         name = describe_node(self._spec, (role, index))
                         raise FaultError(f"{name}: {error}") from error
 
+    def _list_faulted_nodes(self) -> set[Node]:
+        orders = (fault.record.order for fault in self._faults.values())
+        return {(order.settings.role, order.index) for order in orders if not order.settings.sides}
+
     def _get_command_end_time(self) -> float:
         actions = {fault.record.order.settings.action for fault in self._faults.values()}
         return math.inf if "command" in actions else self._command_end_time
@@ -234,6 +230,8 @@ class FaultExecutor:
         return self._links if is_link_fault else node
 
     async def _handle_order(self, order: FaultOrder, known: FaultStatus | None) -> FaultStatus:
+        if not (self._checked.covers_order(order) or self._get_record_path(order).exists()):
+            await self._checked.load_updates()
         if order.id not in self._faults:
             if self._is_closing or not (self._start_task and self._start_task.done()):
                 raise RemoteError("the agent is starting or stopping")
@@ -261,10 +259,7 @@ class FaultExecutor:
             self._spec, order, self._has_services
         ):
             raise RemoteError(f"{role} {order.index} is not on this machine")
-        actions = self._actions[role]
-        if self._spec.scenario.fault_generator and (role == "metadata" or fault.process == "mount"):
-            actions = actions | self._actions["server"].intersection(GENERATED_ACTIONS[role])
-        if fault.action not in actions:
+        if not self._checked.covers_order(order):
             raise RemoteError(f"fault {order.id} is not in the scenario")
 
     async def _query_set_status(self, servers: list[int]) -> ReplicaSetStatus:

@@ -2,6 +2,7 @@
 
 import itertools
 import sys
+from collections.abc import Set
 from functools import cache
 from pathlib import Path
 
@@ -66,11 +67,16 @@ def needs_volatile_disk(spec: RunSpec, role: Role, has_services: bool) -> bool:
 
 
 def check_faults(
-    spec: RunSpec, machine_index: int, host_config: HostConfig, has_services: bool
+    spec: RunSpec,
+    machine_index: int,
+    host_config: HostConfig,
+    has_services: bool,
+    faulted_nodes: Set[Node] = frozenset(),
 ) -> None:
     """Raise ConfigurationError unless this machine can carry out every fault that may hit it.
 
-    Print the actions that the generator has to leave out.
+    Print the actions that the generator has to leave out. `faulted_nodes` are in a fault now: they
+    have passed as victims before, and their processes may be down.
     """
     node_counts = {role: spec.get_node_count(role) for role in ROLES}
     validate_faults(spec.scenario.faults, spec.scenario.duration, node_counts)
@@ -102,7 +108,7 @@ def check_faults(
         for item in reversed(found.values()):
             obstacles |= {(role, action): text for action, text in item.obstacles.items()}
     _check_data_directories(spec, local_nodes, victims, host_config, has_services)
-    _check_victims(spec, sorted(victims), host_config, has_services)
+    _check_victims(spec, sorted(victims - faulted_nodes), host_config, has_services)
     for node in local_nodes:
         if spec.is_retired(*node):
             _print_note(f"the faults leave out {describe_node(spec, node)}: it holds no data")

@@ -235,7 +235,12 @@ def _describe_unobserved(
 
 
 def _list_omissions(spec: RunSpec, evidence: RunEvidence) -> Iterator[str]:
-    """Yield what the user chose to leave out."""
+    """Yield what the user chose to leave out or to change."""
+    for update in evidence.scenario_updates:
+        yield (
+            f"the scenario was updated after {format_duration(round(update.load_seconds, 1))} "
+            f"of load: {'; '.join(update.changes)}"
+        )
     if not spec.contract.compare_replicas:
         yield (
             "the replicas were not compared, because contract.compare_replicas = false: "

@@ -11,6 +11,7 @@ from stamphunt.model.accounting import Accounting
 from stamphunt.model.findings import FindingGroup
 from stamphunt.model.obligations import Obligations
 from stamphunt.model.run import FORMAT_VERSION
+from stamphunt.model.scenario_update import ScenarioUpdate
 from stamphunt.model.scripted_files import FileEvidence
 from stamphunt.model.verdict import RunPhase
 
@@ -147,6 +148,7 @@ class RunEvidence(Struct, kw_only=True):
     audit: AuditEvidence | None = None
     files: FileEvidence | None = None  # present once the scripted files are judged and audited
     obligations: Obligations = {}
+    scenario_updates: list[ScenarioUpdate] = []
 
     def sum_accounting(self, during_faults: bool = False) -> Accounting:
         """Add up the accounts of the blocks and of the scripted files."""

@@ -5,6 +5,7 @@ import signal
 EXIT_USAGE_ERROR = 2
 EXIT_INTERNAL_ERROR = 4
 EXIT_INTERRUPTED = 130
+EXIT_RESTART = 75  # of a node's process, which its agent then starts again without counting a crash
 
 # After one of these, a command stops its processes and undoes its faults before it exits.
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)

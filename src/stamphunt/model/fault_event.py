@@ -16,6 +16,7 @@ from stamphunt.model.roles import Role
 EventRole = Role | Literal["machine"]
 
 STALL_ACTION = "stall"
+RESTART_ACTION = "restart"  # of the coordinator, for `stamphunt update`
 SEQUENCE_PREFIX = "s"  # followed by its number, in the ID of a generated sequence
 COLOCATED_SUFFIX = "-colocated"
 CHECKER_PROCESS_DETAIL = "one checker process"  # of a client host, whose mounts are not affected
@@ -30,7 +31,8 @@ class WallClockAnchor(Struct, frozen=True):
 
 class FaultEvent(Struct, frozen=True, kw_only=True):
     id: str
-    action: str  # a FaultAction, "crash", "unreachable", "metadata_outage", "external" or "stall"
+    # A FaultAction, "crash", "unreachable", "metadata_outage", "external", "stall" or "restart".
+    action: str
     role: EventRole
     index: int
     node: str  # display name
@@ -90,6 +92,15 @@ def get_table_index(event_id: str) -> int | None:
 def is_first_occurrence(event_id: str) -> bool:
     """Return whether an event is from a `[[faults]]` table, and not from a repetition of it."""
     return get_table_index(event_id) is not None and event_id.split("-")[1:2] == ["0"]
+
+
+def count_begun_occurrences(events: Iterable[FaultEvent]) -> dict[int, int]:
+    """Return the counts by table index. `events` must have each table's latest occurrence."""
+    counts: dict[int, int] = {}
+    for event in events:
+        if (index := get_table_index(event.id)) is not None:
+            counts[index] = max(counts.get(index, 0), int(event.id.split("-")[1]) + 1)
+    return counts
 
 
 def is_colocated(event: FaultEvent) -> bool:

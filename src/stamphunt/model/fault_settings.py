@@ -79,6 +79,7 @@ class FaultSettings(Section, frozen=True, kw_only=True):
     after_heal_of: str = ""  # its servers are healed or verified
     at: Duration | None = None
     every: Duration | None = None
+    max_count: int | None = None  # of its occurrences
     nodes: list[int] = []  # empty means `count` random nodes
     count: int = 1
     duration: Duration | Literal["forever"] = 4.0
@@ -158,9 +159,10 @@ def list_first_seconds(faults: Sequence[FaultSettings]) -> list[float]:
 
 def count_occurrences(fault: FaultSettings, first_seconds: float, end_seconds: float) -> int:
     """Count those that begin before `end_seconds`, by more than a rounding error if periodic."""
-    if not fault.every or first_seconds >= end_seconds:
-        return int(first_seconds < end_seconds)
-    return max(1, math.ceil(round((end_seconds - first_seconds) / fault.every, 6)))
+    count = int(first_seconds < end_seconds)
+    if count and fault.every:
+        count = max(1, math.ceil(round((end_seconds - first_seconds) / fault.every, 6)))
+    return count if fault.max_count is None else min(count, fault.max_count)
 
 
 def count_due_faults(faults: Sequence[FaultSettings], phase_seconds: Mapping[str, float]) -> int:
@@ -191,7 +193,7 @@ def validate_faults(
         _check_sides(key, fault)
         earlier[fault.id] = fault
     for index, seconds in enumerate(list_first_seconds(faults)):
-        if faults[index].phase == "load":
+        if faults[index].phase == "load" and faults[index].max_count != 0:
             name = "every" if faults[index].at is None and faults[index].every else "at"
             check_before_end(f"faults[{index}].{name}", seconds, load_duration)
     scheduled_count = count_scheduled_faults(faults, load_duration)
@@ -248,6 +250,7 @@ def _check_times(key: str, fault: FaultSettings) -> None:
         raise InvalidValueError(f"{key}.action", fault.action, "the fault needs `at` or `every`")
     check_range(f"{key}.at", fault.at, 0, MAX_SECONDS, " s")
     check_range(f"{key}.every", fault.every, 0.1, MAX_SECONDS, " s")
+    check_range(f"{key}.max_count", fault.max_count, 0, math.inf)
     check_range(f"{key}.heal_window", fault.heal_window, 0, MAX_SECONDS, " s")
     if fault.duration != "forever":
         check_range(f"{key}.duration", fault.duration, 0, MAX_SECONDS, " s")

@@ -110,6 +110,10 @@ class WorkloadSettings(Section, frozen=True, kw_only=True):
     phases: list[Phase] = []
     files: FileSettings | None = None  # its presence turns scripted files on
 
+    @property
+    def max_rate_multiplier(self) -> float:
+        return max([1.0, *(phase.rate_multiplier for phase in self.phases)])
+
 
 class Waiver(Section, frozen=True, kw_only=True):
     kind: FindingKind
@@ -140,7 +144,7 @@ class Scenario(Section, frozen=True, kw_only=True):
 
     def get_fault_actions(self, role: Role) -> set[FaultAction]:
         """Return the actions that the tables or the generator may apply to nodes of `role`."""
-        actions = {fault.action for fault in self.faults if fault.role == role}
+        actions = {item.action for item in self.faults if item.role == role and item.max_count != 0}
         if self.fault_generator is not None and role == "server":
             actions.update(self.fault_generator.actions or FAULT_ACTIONS)
         return actions

@@ -12,6 +12,7 @@ from stamphunt.model.heal_times import HealTimes
 from stamphunt.model.obligations import Obligations
 from stamphunt.model.run import FORMAT_VERSION
 from stamphunt.model.scenario import Waiver
+from stamphunt.model.scenario_update import ScenarioUpdate
 from stamphunt.model.timeline import FaultEvent
 
 Outcome = Literal["pass", "fail", "pending", "inconclusive"]
@@ -99,6 +100,7 @@ class Verdict(Struct, kw_only=True):
     waived_finding_count: int = 0
     finding_groups: list[FindingGroup] = []
     waivers: list[Waiver] = []
+    scenario_updates: list[ScenarioUpdate] = []  # `scenario` and `waivers` include them
     heal_window_seconds: float
     counts: Counts = field(default_factory=Counts)
     accounting: Accounting = field(default_factory=Accounting)  # zero until the last is judged

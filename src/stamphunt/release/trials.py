@@ -28,7 +28,7 @@ from stamphunt.model.signature import Signature
 from stamphunt.model.stored_json import read_json
 from stamphunt.model.toml_file import convert_table
 from stamphunt.report.finding_index import read_findings
-from stamphunt.runtime.run_directory import read_spec, read_verdict
+from stamphunt.runtime.run_directory import read_updated_spec, read_verdict
 
 NO_FAULT = "no fault"
 
@@ -101,7 +101,7 @@ class RunTrials(Struct, kw_only=True):
 
 def collect_trials(directory: Path) -> RunTrials:
     """`directory` is that of a run with a verdict."""
-    spec, verdict = read_spec(directory), read_verdict(directory)
+    spec, verdict = read_updated_spec(directory), read_verdict(directory)
     counts: Counter[FindingKind] = Counter()
     for group in verdict.finding_groups:
         counts[group.kind] += group.count

@@ -15,6 +15,7 @@ from xxhash import xxh3_64_hexdigest
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.output_files import (
     CLEANING_FILE,
+    EVIDENCE_FILE,
     FINDINGS_FILE,
     LOCK_FILE,
     RESERVE_FILE,
@@ -25,6 +26,7 @@ from stamphunt.model.output_files import (
     VERIFY_DIRECTORY,
 )
 from stamphunt.model.run import RunSpec
+from stamphunt.model.scenario_update import ScenarioUpdate, apply_updates
 from stamphunt.model.stored_json import read_json, read_json_lines
 from stamphunt.model.verdict import Verdict
 from stamphunt.runtime.disk import replace_file
@@ -51,6 +53,17 @@ def read_spec(directory: Path) -> RunSpec:
     if fields.pop("checksum", None) not in (None, _compute_checksum(fields)):
         raise ConfigurationError(f"{path} is damaged: its content does not match its checksum")
     return spec
+
+
+def read_updated_spec(directory: Path) -> RunSpec:
+    """Return the spec with which the run's verdict was decided, after every `stamphunt update`."""
+    path = directory / EVIDENCE_FILE
+    updates = read_json(path, _UpdatedEvidence).scenario_updates if path.exists() else []
+    return apply_updates(read_spec(directory), updates)
+
+
+class _UpdatedEvidence(Struct):
+    scenario_updates: list[ScenarioUpdate] = []
 
 
 def _compute_checksum(fields: dict[str, object]) -> str:

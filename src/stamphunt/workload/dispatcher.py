@@ -19,6 +19,7 @@ from stamphunt.workload.pacing import (
     MAX_PLAN_SECONDS,
     ArrivalSchedule,
     compute_group_interval,
+    compute_plan_fraction,
     list_duty_cycles,
 )
 from stamphunt.workload.planner.hints import HintQueue
@@ -283,8 +284,9 @@ class Dispatcher:
 
     def _extend_schedules(self, spools: list[WriterSpool], now: float) -> None:
         writers = [spool.file.writer for spool in spools]
-        if self._planned_until < now + MIN_PLAN_SECONDS:
-            self._planned_until = now + MAX_PLAN_SECONDS
+        fraction = compute_plan_fraction(self._workload, self._load.rate_multiplier)
+        if self._planned_until < now + fraction * MIN_PLAN_SECONDS:
+            self._planned_until = now + fraction * MAX_PLAN_SECONDS
         elif writers == list(self._schedules):
             return
         self._schedules = {w: self._schedules.get(w) or self._create_schedule() for w in writers}

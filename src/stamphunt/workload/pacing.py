@@ -14,6 +14,16 @@ PERMIT_SECONDS = 6.0  # clients stop this long after the last scan that the jour
 MAX_BACKLOG_SECONDS = 5.0
 MAX_SCAN_INTERVAL_SECONDS = 1.0
 _GROUPS_PER_SECOND = 2000
+# Of the rate that the spools are sized for: the most that `stamphunt update` may set, and the most
+# at which a whole plan fits. The difference comes from the slots for the backlog.
+MAX_RATE_FACTOR = 10
+_FULL_PLAN_RATE_FACTOR = 1.5
+
+
+def compute_plan_fraction(workload: WorkloadSettings, rate_multiplier: float) -> float:
+    """Return the fraction of MAX_PLAN_SECONDS whose requests fit into the spools at this rate."""
+    max_multiplier = _FULL_PLAN_RATE_FACTOR * workload.max_rate_multiplier
+    return max_multiplier / max(rate_multiplier, max_multiplier)
 
 
 def compute_group_interval(client_count: int) -> float:

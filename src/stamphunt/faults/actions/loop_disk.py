@@ -34,7 +34,7 @@ def compute_image_size(spec: RunSpec, role: Role) -> int:
     """Return a size that the node's data stays below, so that only `fill_disk` fills it."""
     scenario, layout = spec.scenario, spec.layout
     workload = scenario.workload
-    multiplier = max([1.0, *(phase.rate_multiplier for phase in workload.phases)])
+    multiplier = workload.max_rate_multiplier
     rate = workload.block_writes_per_second * multiplier or _UNTHROTTLED_BLOCK_WRITES_PER_SECOND
     block_writes = rate * scenario.duration
     data_bytes = 0.0

@@ -82,9 +82,11 @@ class FaultSchedule:
         self._transient_ranges: dict[str, dict[str, int | None]] = {}  # by sequence ID
         self.wait_seconds = 0.0
         for index, fault in enumerate(self._faults):
-            if fault.phase == phase and fault.predecessor_id:
+            if fault.phase != phase or fault.max_count == 0:
+                continue
+            if fault.predecessor_id:
                 self._successors[self._indexes[fault.predecessor_id]].append(index)
-            elif fault.phase == phase:
+            else:
                 self._add_occurrence(index, 0)
 
     def select_next_faults(self, state: StoreState) -> list[PlannedFault]:
@@ -171,7 +173,8 @@ class FaultSchedule:
         first_seconds = period if fault.at is None else fault.at
         load_count = count_occurrences(fault, first_seconds, self._spec.scenario.duration)
         is_past_load = fault.phase == "load" and number >= load_count
-        if not number or (period and not is_past_load):
+        is_allowed = fault.max_count is None or number < fault.max_count
+        if is_allowed and (not number or (period and not is_past_load)):
             seconds = first_seconds + number * period
             heapq.heappush(self._queues[fault.guarded], _Occurrence(seconds, fault_index, number))
 

@@ -41,10 +41,9 @@ def _round_up_to_power_of_two(count: float) -> int:
 def compute_capacities(spec: RunSpec) -> tuple[int, int]:
     """Return the numbers of slots and of events in each spool."""
     workload = spec.scenario.workload
-    multiplier = max([1.0, *(phase.rate_multiplier for phase in workload.phases)])
     active_fraction = workload.burst_fraction * (1 - workload.idle_fraction)
     rate = compute_mix(workload).arrivals_per_second / workload.client_count
-    peak_rate = rate * multiplier / active_fraction
+    peak_rate = rate * workload.max_rate_multiplier / active_fraction
     slot_count = peak_rate * (MAX_PLAN_SECONDS + MAX_BACKLOG_SECONDS)
     event_count = peak_rate * PERMIT_SECONDS * (1 + sum(workload.read_blocks) / 2)
     if not rate:
