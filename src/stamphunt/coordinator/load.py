@@ -66,7 +66,8 @@ class LoadDriver:
             return self._state.get_seconds_between("load", "drain", components.timeline.get_time())
 
         components.files.begin_load()
-        while (elapsed := get_elapsed_seconds()) < scenario.duration:
+        needs_longer_load = components.injector.needs_longer_load
+        while (elapsed := get_elapsed_seconds()) < scenario.duration or needs_longer_load():
             if finish_request.exists() or must_stop(components):
                 break
             is_lagging = components.watchdog.get_lag_seconds() > scenario.checker.max_judge_lag

@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -57,19 +58,21 @@ def request_update(location: Path, scenario: Scenario) -> ScenarioUpdate | None:
     return _send_request(location, protocol.UPDATE_SCENARIO, request)
 
 
+async def call_until_answered(
+    method: Method[Request, T], request: Request, context: NodeContext
+) -> T:
+    """Repeat `request` until a coordinator answers. Raises ConfigurationError if it refuses."""
+    while True:
+        try:
+            return await context.network.call(COORDINATOR, method, request, None)
+        except RemoteError as error:
+            raise ConfigurationError(str(error).partition(": ")[2]) from error
+        except RpcError:
+            await asyncio.sleep(0.2)  # the coordinator may be restarting
+
+
 def _send_request(location: Path, method: Method[Request, T], request: Request) -> T:
-    """Repeat `request` until a coordinator answers."""
-
-    async def call_until_answered(context: NodeContext) -> T:
-        while True:
-            try:
-                return await context.network.call(COORDINATOR, method, request, None)
-            except RemoteError as error:
-                raise ConfigurationError(str(error).partition(": ")[2]) from error
-            except RpcError:
-                await asyncio.sleep(0.2)  # the coordinator may be restarting
-
-    return query_run(_require_running_run(location), call_until_answered)
+    return query_run(_require_running_run(location), partial(call_until_answered, method, request))
 
 
 def _require_running_run(location: Path) -> MachineRun:

@@ -58,6 +58,7 @@ class FaultFollower:
         self._wait_deadlines: dict[str, float] = {}
         self._followed_ids: set[str] = set()
         self._undelivered_ids: set[str] = set()  # of orders that an agent has not acknowledged
+        self._saving_since: dict[str, float] = {}  # run seconds, by an occurrence's first event
         self._tasks = TaskSet()
         self._changed = asyncio.Event()
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -76,7 +77,14 @@ class FaultFollower:
             saves = [save for fault in faults for save in self._begin_events(fault)]
             self._followed_ids.update(fault.event_id for fault in faults)
             self._undelivered_ids.update(fault.event_id for fault in faults)
-            self._start_task(self._order_faults(asyncio.gather(*saves)))
+            if get_table_index(first_id := faults[0].event_id) is not None:
+                self._saving_since[first_id] = self._timeline.get_time()
+            self._start_task(self._order_faults(first_id, asyncio.gather(*saves)))
+
+    def get_order_wait(self) -> float:
+        """Return the seconds for which the oldest order of a listed fault has not been durable."""
+        now = self._timeline.get_time()
+        return now - min(self._saving_since.values(), default=now)
 
     async def wait_for_change(self) -> None:
         """Return when a fault has taken effect or has ended."""
@@ -178,8 +186,9 @@ class FaultFollower:
             for slot, (role, index) in enumerate(nodes)
         ]
 
-    async def _order_faults(self, saving: Awaitable[list[FaultEvent]]) -> None:
+    async def _order_faults(self, first_id: str, saving: Awaitable[list[FaultEvent]]) -> None:
         self._follow_events(await saving)
+        self._saving_since.pop(first_id, None)
 
     def _follow_open_events(self) -> None:
         planned = (event for event in self._timeline.get_open_events() if event.planned)

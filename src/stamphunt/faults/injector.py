@@ -18,7 +18,7 @@ from stamphunt.faults.totals import FaultTotals
 from stamphunt.judge.client import HistoryClient
 from stamphunt.model.evidence import FaultEvidence
 from stamphunt.model.fault_coverage import FaultCoverage
-from stamphunt.model.fault_event import is_generated
+from stamphunt.model.fault_event import count_begun_occurrences, is_generated
 from stamphunt.model.load_override import LoadOverride
 from stamphunt.model.obligations import HealsByAction
 from stamphunt.runtime.context import NodeContext
@@ -43,6 +43,7 @@ class FaultInjector:
         self._timeline = timeline
         self._follower = FaultFollower(context, timeline)
         self._watch = StoreWatch(context, timeline, history, get_heals)
+        self._schedule = FaultSchedule(self._spec, "load")  # of the current phase
         self.load_override_callbacks: list[Callable[[list[LoadOverride]], None]] = []
 
     async def run(self) -> None:
@@ -54,7 +55,9 @@ class FaultInjector:
 
     async def run_phase(self, phase: str, get_elapsed_seconds: Callable[[], float]) -> None:
         """Run until cancelled. A fault that has been recorded runs to its end nevertheless."""
-        sources: list[FaultSource] = [FaultSchedule(self._spec, phase)]
+        begun_counts = count_begun_occurrences(self._timeline.get_events())
+        self._schedule = schedule = FaultSchedule(self._spec, phase, begun_counts=begun_counts)
+        sources: list[FaultSource] = [schedule]
         async with asyncio.TaskGroup() as group:
             if has_generator := phase == "load" and self._scenario.fault_generator is not None:
                 sources.append(self._create_generator())
@@ -66,6 +69,7 @@ class FaultInjector:
                 group.create_task(self._watch.poll_placement())
             request_seconds = 0.0
             while True:
+                schedule.set_order_wait(self._follower.get_order_wait())
                 for source in sources:
                     state = self._watch.get_state(get_elapsed_seconds())
                     self._follower.start_faults(source.select_next_faults(state))
@@ -81,6 +85,10 @@ class FaultInjector:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(timeout and max(timeout, _MIN_WAIT_SECONDS)):
                         await self._follower.wait_for_change()
+
+    def needs_longer_load(self) -> bool:
+        """Return whether an outage has postponed listed faults beyond the scenario's duration."""
+        return not self._schedule.has_reached(self._scenario.duration)
 
     async def wait_until_idle(self) -> None:
         """Return when each fault has ended, or will stay open in the timeline."""

@@ -78,22 +78,67 @@ def test_periodic_fault_of_a_phase_without_duration_has_no_end():
     assert [seconds for seconds, _ in starts] == [20, 40, 60]
 
 
-def test_missed_periods_are_skipped_but_count_as_planned():
-    spec = create_fault_spec({"every": 2}, duration=13)
+def test_faults_that_fall_due_in_an_outage_follow_it_with_their_spacing():
+    spec = create_fault_spec({"every": 4}, {"at": 5}, duration=13)
+    simulation, schedule = FaultSimulation(spec), FaultSchedule(spec, "load")
+    simulation.run(schedule, 1).now = 14
+    assert not schedule.has_reached(13)
+    simulation.run(schedule, 22.9)
+    assert list_starts(simulation) == [(14, "0-0-0"), (15, "1-0-0"), (18, "0-1-0"), (22, "0-2-0")]
+    assert count_due_faults(spec.scenario.faults, {"load": 13}) == 4
+    assert not schedule.has_reached(13)  # the last one gets its second of load
+    simulation.run(schedule, 23.2)
+    assert schedule.has_reached(13)
+
+
+def test_outage_in_which_no_fault_falls_due_postpones_nothing():
+    spec = create_fault_spec({"at": 10}, duration=13)
+    simulation, schedule = FaultSimulation(spec), FaultSchedule(spec, "load")
+    simulation.run(schedule, 1).now = 9
+    assert list_starts(simulation.run(schedule, 11)) == [(10, "0-0-0")]
+    assert schedule.has_reached(13)
+
+
+def test_successor_that_falls_due_in_an_outage_lengthens_the_load():
+    spec = create_fault_spec({"id": "a", "at": 1, "duration": 2}, {"after_end_of": "a"}, duration=5)
+    simulation, schedule = FaultSimulation(spec), FaultSchedule(spec, "load")
+    simulation.run(schedule, 2).now = 10
+    assert list_starts(simulation.run(schedule, 11.9)) == [(1, "0-0-0"), (10, "1-0-0")]
+    assert not schedule.has_reached(5)
+
+
+def test_order_that_waits_for_the_metadata_store_postpones_the_following_faults():
+    spec = create_fault_spec({"at": 1}, {"at": 4}, duration=5)
+    simulation, schedule = FaultSimulation(spec), FaultSchedule(spec, "load")
+    simulation.run(schedule, 2)
+    schedule.set_order_wait(6)
+    simulation.run(schedule, 7)
+    schedule.set_order_wait(0)
+    assert list_starts(simulation.run(schedule, 12)) == [(1, "0-0-0"), (10, "1-0-0")]
+
+
+def test_delay_of_an_outage_survives_a_restart():
+    spec = create_fault_spec({"every": 4}, duration=13)
     simulation = FaultSimulation(spec)
-    simulation.now = 9
-    simulation.run(FaultSchedule(spec, "load"))
-    assert list_starts(simulation) == [(9, "0-3-0"), (10, "0-4-0"), (12, "0-5-0")]
-    assert count_due_faults(spec.scenario.faults, {"load": 13}) == 6
+    simulation.now = 7
+    simulation.run(FaultSchedule(spec, "load"), 9)
+    simulation.run(FaultSchedule(spec, "load", begun_counts={0: 1}), 20)
+    assert list_starts(simulation) == [(7, "0-0-0"), (11, "0-1-0"), (15, "0-2-0")]
 
 
 def test_guarded_periodic_fault_does_not_repeat_archived_ids_after_a_restart():
     """An agent answers a known ID with the old status, so that fault would count without effect."""
     spec = create_fault_spec({"every": 2, "duration": 0.1, "nodes": [0], "guarded": True})
-    simulation, schedule = FaultSimulation(spec), FaultSchedule(spec, "load")
+    simulation, schedule = FaultSimulation(spec), FaultSchedule(spec, "load", begun_counts={0: 3})
     simulation.now = 9
     assert not schedule.select_next_faults(replace(simulation.get_state(), placement=None))
     assert list_starts(simulation.run(schedule, 12)) == [(9, "0-3-0"), (11, "0-4-0")]
+
+
+def test_max_count_limits_the_occurrences():
+    spec = create_fault_spec({"every": 2, "max_count": 2}, {"at": 3, "max_count": 0}, duration=13)
+    assert list_starts(simulate_schedule(spec)) == [(2, "0-0-0"), (4, "0-1-0")]
+    assert count_due_faults(spec.scenario.faults, {"load": 13}) == 2
 
 
 def test_victims_follow_from_the_seed():

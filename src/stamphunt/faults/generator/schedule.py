@@ -4,7 +4,7 @@ import heapq
 import math
 import random
 from collections import defaultdict, deque
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec import structs
@@ -40,7 +40,7 @@ from stamphunt.model.run import RunSpec
 _MAX_UPCOMING_COUNT = 32  # of the timed faults, whose requests are made in advance
 # Of the heal window. A generated step that must wait longer has missed its moment.
 _GENERATED_WAIT_FRACTION = 0.1
-_MIN_LATENESS_SECONDS = 1.0  # before a repetition is skipped
+_MAX_LATENESS_SECONDS = 1.0  # a listed fault that is later postpones the following ones
 
 
 class _Occurrence(NamedTuple):
@@ -55,7 +55,11 @@ def needs_placement(fault: FaultSettings) -> bool:
 
 
 class FaultSchedule:
-    """Implements FaultSource for the tables of one phase."""
+    """Implements FaultSource for the tables of one phase.
+
+    A listed fault that falls due in an outage of the coordinator or the metadata store starts
+    afterwards. The following ones keep their distance from it, so no two coincide that did not.
+    """
 
     def __init__(
         self,
@@ -63,8 +67,13 @@ class FaultSchedule:
         phase: str,
         generated: Sequence[FaultSettings] | None = None,
         heal_times: deque[float] | None = None,
+        begun_counts: Mapping[int, int] | None = None,
     ) -> None:
-        """`generated` replaces the scenario's tables. The heal times seen go to `heal_times`."""
+        """`generated` replaces the scenario's tables. The heal times seen go to `heal_times`.
+
+        `begun_counts` has the occurrences that earlier coordinators have started, by table index.
+        """
+        self._begun_counts = begun_counts or {}
         self._spec = spec
         self._is_generated = generated is not None
         wait_fraction = _GENERATED_WAIT_FRACTION if self._is_generated else 1
@@ -75,6 +84,9 @@ class FaultSchedule:
         # Heaps by `guarded`. The guarded faults keep their order and spacing when one has to wait.
         self._queues: dict[bool, list[_Occurrence]] = {False: [], True: []}
         self._guard_delay_seconds = 0.0
+        self._outage_delay_seconds = 0.0  # of both heaps
+        self._order_wait_seconds = 0.0
+        self._settled_seconds = -math.inf  # of the phase: every fault due by then has been ordered
         self._successors: defaultdict[int, list[int]] = defaultdict(list)
         # By the index of each fault whose predecessor has started. Infinite until it is known.
         self._due_seconds: dict[int, float] = {}
@@ -93,8 +105,12 @@ class FaultSchedule:
         """Return at most one occurrence, so that the next one sees it in `state.health`."""
         self.wait_seconds = math.inf
         self._running = [item for item in self._running if self._is_open(item, state)]
+        if self._order_wait_seconds > _MAX_LATENESS_SECONDS:
+            return []
         occurrence = self._take_successor(state) or self._take_timed_occurrence(state)
         if occurrence is None:
+            if not self._order_wait_seconds:
+                self._settled_seconds = state.phase_seconds
             return []
         self.wait_seconds = 0.0
         successors = self._successors.pop(occurrence.fault_index, [])
@@ -105,6 +121,19 @@ class FaultSchedule:
             for slot, node_index in enumerate(self._select_nodes(occurrence, state))
         )
         return [fault for fault in planned if state.health.get_event(fault.event_id) is None]
+
+    def set_order_wait(self, seconds: float) -> None:
+        """Say for how long the oldest order of its faults has waited for the metadata store."""
+        if seconds < self._order_wait_seconds:
+            self._postpone_faults(self._order_wait_seconds)
+        self._order_wait_seconds = seconds
+
+    def has_reached(self, phase_seconds: float) -> bool:
+        """Return whether outages no longer keep it from the faults before `phase_seconds`."""
+        is_pending = self._due_seconds or self._order_wait_seconds or any(self._queues.values())
+        if not (is_pending or self._outage_delay_seconds):
+            return True
+        return self._settled_seconds - self._outage_delay_seconds >= phase_seconds
 
     def add_requests(self, requests: SourceRequests, state: StoreState) -> None:
         spec, now = self._spec, state.now_seconds
@@ -150,9 +179,16 @@ class FaultSchedule:
         """Return the seconds until the upcoming faults are due, by index."""
         delays = {index: time - state.now_seconds for index, time in self._due_seconds.items()}
         for is_guarded, queue in self._queues.items():
-            shift = is_guarded * self._guard_delay_seconds - state.phase_seconds
+            shift = self._get_queue_delay(is_guarded) - state.phase_seconds
             delays |= {o.fault_index: o.seconds + shift for o in queue[:_MAX_UPCOMING_COUNT]}
         return delays
+
+    def _get_queue_delay(self, is_guarded: bool) -> float:
+        return self._outage_delay_seconds + is_guarded * self._guard_delay_seconds
+
+    def _postpone_faults(self, lateness: float) -> None:
+        if lateness > _MAX_LATENESS_SECONDS and not self._is_generated:
+            self._outage_delay_seconds += lateness
 
     def _make_event_id(self, occurrence: _Occurrence, slot: int) -> str:
         """Return the ID of the event on the occurrence's `slot`-th node."""
@@ -183,15 +219,14 @@ class FaultSchedule:
             while queue:
                 occurrence, fault = queue[0], self._faults[queue[0].fault_index]
                 lateness = state.phase_seconds - occurrence.seconds
-                lateness -= self._guard_delay_seconds if is_guarded else 0.0
+                lateness -= self._get_queue_delay(is_guarded)
                 if lateness < 0:
                     self.wait_seconds = min(self.wait_seconds, -lateness)
                     break
-                has_begun = self._get_event(occurrence, state) is not None
-                # After a stall or a restart, a periodic fault starts once, not once per missed
-                # period. An archived occurrence counts as missed, so it must not begin to wait.
-                is_missed = fault.every and lateness >= max(fault.every, _MIN_LATENESS_SECONDS)
-                if not (has_begun or is_missed) and self._must_wait(fault, state):
+                event = self._get_event(occurrence, state)
+                begun_count = self._begun_counts.get(occurrence.fault_index, 0)
+                is_archived = event is None and occurrence.number < begun_count
+                if not (event or is_archived) and self._must_wait(fault, state):
                     self._guard_delay_seconds += lateness if is_guarded else 0.0
                     is_overdue = self._guard_delay_seconds > self._max_wait_seconds
                     if self._is_generated and is_overdue:
@@ -199,8 +234,15 @@ class FaultSchedule:
                     break
                 heapq.heappop(queue)
                 self._add_occurrence(occurrence.fault_index, occurrence.number + 1)
-                if not is_missed:
-                    return occurrence
+                if is_archived:
+                    continue
+                if event:  # restore the delay with which an earlier coordinator has started it
+                    lateness -= state.now_seconds - event.begin_seconds
+                if event and is_guarded:
+                    self._guard_delay_seconds += max(lateness, 0.0)
+                else:
+                    self._postpone_faults(lateness)
+                return occurrence
         return None
 
     def _take_successor(self, state: StoreState) -> _Occurrence | None:
@@ -214,6 +256,8 @@ class FaultSchedule:
             self._due_seconds[index], lateness = due_seconds, state.now_seconds - due_seconds
             if has_begun or (lateness >= 0 and not self._must_wait(fault, state)):
                 del self._due_seconds[index]
+                outage_seconds = state.phase_seconds - self._settled_seconds
+                self._postpone_faults(0.0 if has_begun else min(lateness, outage_seconds))
                 return occurrence
             if lateness < 0:
                 self.wait_seconds = min(self.wait_seconds, -lateness)
