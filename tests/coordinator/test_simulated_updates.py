@@ -26,7 +26,7 @@ WRONG_REPLY = StoreDefect("blocks", "flip", "reply", "read", "load", delay=0.5, 
 WAIVER = {"kind": "corrupt_block", "source": "read", "reason": "known"}
 
 
-def send_update(phase, delay, settings):
+def send_update(phase, delay, settings, next_defect=None):
     """Make each run get the request of `stamphunt update`, `delay` after the begin of `phase`."""
     begin_phase = SimulatedRun._begin_phase
 
@@ -36,6 +36,9 @@ def send_update(phase, delay, settings):
         scenario = convert_scenario(table, lambda name: load_adapter(name).options_type)
         context = run._machine._run.create_context("query-0", Disk(run._directory), None)
         await call_until_answered(UPDATE_SCENARIO, UpdateRequest("test", scenario), context)
+        if next_defect:
+            run._store.defect._defect = next_defect
+            run._store.defect.enable_defect()
 
     def begin_and_update(run, name):
         if name == phase and name not in run._phases:
@@ -94,12 +97,18 @@ def test_added_waiver_makes_a_failing_run_pass(tmp_path, phase, delay, crashes):
         assert "added waiver" in (directory / name).read_text()
 
 
-@pytest.mark.parametrize(
-    ("first_waivers", "waivers"), [((), [WAIVER | {"kind": "stale_read"}]), ((WAIVER,), [])]
-)
-def test_defect_that_the_last_waivers_do_not_cover_fails(tmp_path, first_waivers, waivers):
-    case = Case(1, defect=WRONG_REPLY, load_seconds=5, waivers=first_waivers)
-    result, directory = simulate_run(tmp_path, case, "load", 2.5, {"waivers": waivers})
+def test_second_defect_still_fails_the_run(tmp_path):
+    case = Case(1, defect=WRONG_REPLY, load_seconds=5)
+    update = "load", 2.5, {"waivers": [WAIVER]}, WRONG_REPLY._replace(damage="zero", count=10)
+    result, directory = simulate_run(tmp_path, case, *update)
+    verdict = read_verdict(directory)
+    assert 0 < verdict["waived_finding_count"] < verdict["finding_count"]
+    assert (result.report.outcome, result.follow_ups["check"].outcome) == ("fail", "fail")
+
+
+def test_removed_waiver_no_longer_covers_earlier_findings(tmp_path):
+    case = Case(1, defect=WRONG_REPLY, load_seconds=5, waivers=(WAIVER,))
+    result, directory = simulate_run(tmp_path, case, "load", 2.5, {"waivers": []})
     assert read_verdict(directory)["scenario_updates"]
     assert (result.report.outcome, result.follow_ups["check"].outcome) == ("fail", "fail")
 

@@ -1,0 +1,78 @@
+"""`stamphunt update` with real processes. `coordinator/test_simulated_updates.py` has the rest."""
+
+import subprocess
+
+from benchmarks.support.scenarios import format_scenario, merge_settings
+from tests.support.etcd import requires_etcd
+from tests.support.machines import Machines
+from tests.support.runs import COMMAND, SMALL_SCENARIO, Run
+
+FIRST = {"duration": "1h", "workload": {"block_writes_per_second": 100}}
+CHANGED = {
+    "duration": "2h",
+    "workload": {"block_writes_per_second": 250},
+    "faults": [{"action": "kill", "nodes": [1], "every": "4s", "duration": "1s"}],
+    "waivers": [{"kind": "late_write", "reason": "known"}],
+}
+ENDED = CHANGED | {"duration": "5s"}
+
+
+def send_update(run, settings, location=None, prefix=()):
+    path = run.directory.with_name("update.toml")
+    path.write_text(format_scenario(merge_settings(SMALL_SCENARIO, settings)))
+    command = [*prefix, *COMMAND, "update", location or run.directory, path]
+    result = subprocess.run(command, capture_output=True, text=True)
+    return result.returncode, result.stdout + result.stderr
+
+
+def count_effective_kills(status):
+    return sum(
+        bool(event["planned"] and event["confirmed"] and event["block_writes"])
+        for event in status["faults"]
+    )
+
+
+def wait_for_changed_load(run, kill_count):
+    run.wait_for_status(
+        lambda status: (
+            count_effective_kills(status) > kill_count
+            and status["sample"]
+            and status["sample"]["offered_block_writes_per_second"] > 200
+        )
+    )
+
+
+def test_update_outlasts_a_stop_and_refuses_other_changes(tmp_path):
+    with Run(tmp_path).start_scenario(FIRST) as run:
+        run.wait_for_load_seconds(1)
+        exit_code, output = send_update(run, CHANGED | {"contract": {"heal_window": "9s"}})
+        assert exit_code == 2 and "cannot change contract.heal_window" in output, output
+        assert send_update(run, FIRST) == (0, "Nothing has changed.\n")
+        exit_code, output = send_update(run, CHANGED)
+        assert exit_code == 0 and "duration from 1 h to 2 h" in output, output
+        wait_for_changed_load(run, 0)
+        kill_count = count_effective_kills(run.read_status())
+    exit_code, output = send_update(run, ENDED)
+    assert exit_code == 2 and "is not running" in output, output
+    with run.start("--resume"):
+        wait_for_changed_load(run, kill_count + 1)
+        assert send_update(run, CHANGED) == (0, "Nothing has changed.\n")
+        assert send_update(run, ENDED)[0] == 0
+        verdict = run.wait_for_verdict("pass")
+    assert [len(update["changes"]) for update in verdict["scenario_updates"]] == [4, 1]
+    assert [waiver["reason"] for waiver in verdict["waivers"]] == ["known"]
+
+
+@requires_etcd
+def test_update_from_any_machine_is_checked_by_the_machine_of_its_fault(tmp_path):
+    with Machines(tmp_path) as machines, Run(tmp_path, machines.hub_prefix) as run:
+        run.start_scenario(FIRST, "--cluster", machines.cluster_file).wait_for_load_seconds(1)
+        options = machines.cluster_file, ["ip", "netns", "exec", machines.names[3]]
+        command = {"action": "command", "name": "absent", "nodes": [1], "every": "4s"}
+        exit_code, output = send_update(run, FIRST | {"faults": [command]}, *options)
+        assert exit_code == 2 and f"machine {machines.names[1]}: faults[0]" in output, output
+        assert send_update(run, CHANGED, *options)[0] == 0
+        wait_for_changed_load(run, 0)
+        assert send_update(run, ENDED, None, machines.hub_prefix)[0] == 0
+        verdict = run.wait_for_verdict("pass")
+        assert len(verdict["scenario_updates"]) == 2
