@@ -57,7 +57,7 @@ def encode_log(calls, round_trip):
 
 async def judge_log(chunks):
     """Return the violations and the judge's counts."""
-    judge = OrderedJudge(Judge(LAYOUT, "linearizable", None), OrderingStage(LAYOUT), None, 1.0)
+    judge = OrderedJudge(Judge(LAYOUT, "linearizable", None), OrderingStage(LAYOUT), 1.0)
     violations = []
     for chunk in chunks:
         async for events in judge.apply_records(chunk):

@@ -5,14 +5,13 @@ import io
 import numpy as np
 import pytest
 
-from stamphunt.archive.export import ShardExporter
+from stamphunt.archive.export import ShardExporter, find_corrections
 from stamphunt.archive.jsonl import check_history_stream
-from stamphunt.archive.late_calls import find_late_events
 from stamphunt.findings.pair_set import PairSet
 from stamphunt.judge.ordering import host_timeline
 from stamphunt.model.content import PREFILL_STAMP
 from stamphunt.model.records import RecordKind, make_control_record
-from tests.judge.ordering.test_slow_path import drop_first_host
+from tests.judge.ordering.test_late_outcomes import drop_first_host
 from tests.support.ordering_logs import LAYOUT, ScriptedLog
 
 
@@ -24,7 +23,7 @@ def chunk_size(request):
 def check_export(records, chunk_size):
     """Return the blocks with a finding, and the number of exported read results."""
     chunks = np.split(records, range(chunk_size, len(records), chunk_size))
-    exporter = ShardExporter(LAYOUT, PairSet(), find_late_events(LAYOUT, lambda: chunks))
+    exporter = ShardExporter(LAYOUT, PairSet(), find_corrections(LAYOUT, chunks))
     text = b"".join(part for chunk in chunks for part in exporter.format_records(chunk))
     assert not exporter.has_gap
     result = check_history_stream(io.BytesIO(text), "export", "regular")

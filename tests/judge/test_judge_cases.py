@@ -437,20 +437,6 @@ def test_write_that_was_not_issued_must_not_be_read(history, consistency, outcom
     assert history.get_kinds(consistency) == [FindingKind.FOREIGN_BLOCK]
 
 
-@each_model
-def test_stamp_is_retired_on_request_only_in_a_settled_block(history, consistency):
-    first, second = history.write(), history.write(ACKNOWLEDGED)
-    assert not history.judge(consistency)[0].retire_stamp(0, first)
-    history.append(ACKNOWLEDGED, first)
-    judge, _ = history.judge(consistency)
-    assert [judge.retire_stamp(0, stamp) for stamp in (first, second)] == [True, False]
-    judge.check_invariants()
-    states = judge.scan(np.array([0]), np.array([1]), judge.position)
-    assert states.stamps.tolist() == [second]
-    history.begin_read()
-    assert not history.judge(consistency)[0].retire_stamp(0, first)
-
-
 @pytest.mark.parametrize(
     ("offset", "kind"), [(512, FindingKind.TORN_BLOCK), (700, FindingKind.CORRUPT_BLOCK)]
 )

@@ -1,21 +1,22 @@
 """Judging a log that is in memory, and writing one from calls with known times."""
 
 from collections import Counter
+from types import SimpleNamespace
 
 import numpy as np
 
 from stamphunt.clock.client import Exchange
 from stamphunt.clock.reference import FIRST_REFERENCE_TIME
 from stamphunt.judge.content_store import ContentStore
-from stamphunt.judge.judge import Judge
+from stamphunt.judge.events import EventLog
 from stamphunt.judge.operation_index.index import OperationIndex
 from stamphunt.judge.operation_index.log_reader import LogReader
 from stamphunt.judge.ordering.entries import decode_entries
 from stamphunt.judge.ordering.host_timeline import HostTimeline
-from stamphunt.judge.ordering.ordered_judge import OrderedJudge
 from stamphunt.judge.ordering.rows import concatenate_rows
-from stamphunt.judge.ordering.stage import OrderingStage
 from stamphunt.judge.results import Violation
+from stamphunt.judge.shard_judge import ShardJudge
+from stamphunt.judge.snapshots import SnapshotStore
 from stamphunt.model.content import make_stamp, split_stamp
 from stamphunt.model.layout import Layout
 from stamphunt.model.records import (
@@ -63,12 +64,14 @@ def count_misordered(replies, true_begins, true_ends):
 class LogJudge:
     def __init__(self, log, directory, consistency="linearizable", layout=LAYOUT):
         self.log = log
+        self.events = []
         self.violations = []
-        self._directory = directory
         directory.mkdir(exist_ok=True)
-        self._index = OperationIndex(layout, ContentStore(directory))
+        store = ContentStore(directory)
+        self._index, self._event_log = OperationIndex(layout, store), EventLog(store)
         self._index.add_records(0, log)
-        self._open_judge(Judge(layout, consistency, directory / "judge"), OrderingStage(layout))
+        self._snapshots = SnapshotStore(layout, consistency, store, directory, 1.0)
+        self._open_judge(None)
 
     def create_reader(self, end_position):
         async def read_records(position, max_records):
@@ -78,23 +81,33 @@ class LogJudge:
 
     async def apply_records(self, record_count=None):
         records = self.log[self.ordered.stage.log_position :][:record_count]
-        async for events in self.ordered.apply_records(records):
+        async for events in self.shard_judge.apply_records(records):
+            self.events += events
             self.violations += [event for event in events if isinstance(event, Violation)]
         return self.violations
 
     def restore_checkpoint(self):
-        judge, data = self.ordered.judge, self.ordered.stage.encode_checkpoint()
-        paths = judge.write_checkpoint()
-        self._open_judge(
-            Judge.restore(LAYOUT, judge.consistency, self._directory / "judge", paths),
-            OrderingStage.decode_checkpoint(LAYOUT, data),
+        snapshots, judge = self._snapshots, self.shard_judge
+        judge.discard_expired_state()
+        snapshot = snapshots.save_state(snapshots.capture_state(judge.ordered, judge.heal))
+        snapshots.retain_snapshot(snapshot)
+        replay_data = judge.encode_replay_state()
+        checkpoint = SimpleNamespace(
+            get_snapshot=lambda: snapshot,
+            replay_file=replay_data and snapshots.store.add_bytes(replay_data),
+            earlier_snapshots=snapshots.retained,
         )
+        self._open_judge(checkpoint)
+        snapshots.delete_replaced_judges()
 
     def get_legal_stamps(self, address):
         return self.ordered.judge.get_block_states(np.array([address])).get_stamps(0)
 
-    def _open_judge(self, judge, stage):
-        self.ordered = OrderedJudge(judge, stage, self.create_reader, 1.0)
+    def _open_judge(self, checkpoint):
+        self.shard_judge = ShardJudge(
+            self._snapshots, self._event_log, self.create_reader, checkpoint
+        )
+        self.ordered = self.shard_judge.ordered
 
 
 class RecordBuffer:

@@ -14,7 +14,7 @@ from stamphunt.judge.content_store import DamagedFileError
 from stamphunt.judge.operation_index.index import OperationIndex
 from stamphunt.judge.operation_index.log_reader import LogReader
 from stamphunt.judge.operation_index.operations import OperationFinder
-from stamphunt.judge.shard_state import restore_judge, restore_stage
+from stamphunt.judge.snapshots import restore_judge, restore_stage
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.explanation import BlockExplanation
@@ -41,13 +41,15 @@ def explain_saved_block(run_directory: Path, address: int) -> BlockExplanation:
     spec, shards = open_saved_run(run_directory)
     saved = shards[spec.layout.get_shard(address)]
     checkpoint, reader = saved.read_checkpoint(), open_log_reader(spec.layout, saved)
+    snapshot = checkpoint.get_snapshot()
     try:
         with tempfile.TemporaryDirectory(prefix="stamphunt-") as directory:
+            model = spec.layout, spec.contract.consistency
             judge = restore_judge(
-                spec, checkpoint, saved.store, Path(directory), os.symlink, address
+                *model, snapshot, saved.store, Path(directory), os.symlink, address
             )
             state = judge.get_block_states(np.array([address], np.int64))
-        position = restore_stage(spec, checkpoint, saved.store).position
+        position = restore_stage(spec.layout, snapshot, saved.store).position
         if checkpoint.heal_file:
             saved.store.read_bytes(checkpoint.heal_file)  # verifies it
         finder = OperationFinder(reader)

@@ -8,14 +8,13 @@ that a call with a late outcome has its true interval.
 """
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, cast
 
 import numpy as np
 
 from stamphunt.archive import export_kernels as kernels
-from stamphunt.archive.late_calls import find_late_events
 from stamphunt.archive.pair_map import EMPTY, create_map, reserve_entries
 from stamphunt.archive.pipeline import map_in_thread
 from stamphunt.archive.saved_shard import SavedShard, open_saved_run
@@ -25,7 +24,9 @@ from stamphunt.findings.pair_set import PairSet
 from stamphunt.journal.client import HistoryLostError
 from stamphunt.judge.content_store import DamagedFileError
 from stamphunt.judge.events import EventLog
+from stamphunt.judge.ordering.corrections import EventCorrections
 from stamphunt.judge.ordering.stage import OrderingStage
+from stamphunt.judge.ordering.stage_state import NEVER
 from stamphunt.judge.results import Violation
 from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.model.content import SEQUENCE_BITS, WRITER_LIMIT, Defect, is_piece
@@ -34,7 +35,6 @@ from stamphunt.model.layout import Layout
 from stamphunt.model.records import RECORD_DTYPE, RecordKind
 
 _BLOCKS_PER_BATCH = 1 << 13
-_LATE_OFFSET = 1 << 62  # added to the log position of a late event, to mark it
 
 _RefusedStamps = dict[tuple[int, int], int]  # by the address and the operation of the read
 
@@ -60,16 +60,11 @@ def export_history(run_directory: Path, stream: BinaryIO) -> None:
 
 
 def _format_shard(layout: Layout, saved: SavedShard, problems: list[str]) -> Iterator[memoryview]:
-    def read_intact_records() -> Iterator[RecordArray]:
-        for item in saved.read_log():
-            if isinstance(item, HistoryLostError):
-                return
-            yield item
-
-    late_events = find_late_events(layout, read_intact_records)
+    intact = itertools.takewhile(lambda item: isinstance(item, np.ndarray), saved.read_log())
+    corrections = find_corrections(layout, cast(Iterator[RecordArray], intact))
     try:
         invalid_reads, refused_stamps = _read_invalid_reads(saved)
-        exporter = ShardExporter(layout, invalid_reads, late_events, refused_stamps)
+        exporter = ShardExporter(layout, invalid_reads, corrections, refused_stamps)
     except DamagedFileError as error:
         problems.append(str(error))
         return
@@ -81,6 +76,20 @@ def _format_shard(layout: Layout, saved: SavedShard, problems: list[str]) -> Ite
                 f"records of shard {saved.shard} are lost at position {exporter.position}"
             )
             return
+
+
+def find_corrections(layout: Layout, log: Iterable[RecordArray]) -> EventCorrections | None:
+    """Return the true times of all late outcomes, whatever their age."""
+    stage, prefill_end = OrderingStage(layout), 0
+    for records in log:
+        ordered = stage.order_records(records)
+        is_prefill = ordered.records["kind"] == RecordKind.PREFILL_ACKNOWLEDGED
+        prefill_end = int(ordered.positions[is_prefill].max(initial=prefill_end - 1)) + 1
+    rows = stage.take_late_outcomes(NEVER)
+    # A record that comes minutes after its call has no lower bound. Its end follows its begin.
+    unbounded = np.flatnonzero(rows["sort_key"] == 0)
+    rows["sort_key"][unbounded] = 2 * np.minimum(prefill_end, rows["sort_key"][unbounded + 1] >> 1)
+    return EventCorrections(rows, {}) if len(rows) else None
 
 
 def _read_invalid_reads(saved: SavedShard) -> tuple[PairSet, _RefusedStamps]:
@@ -131,17 +140,11 @@ class ShardExporter:
         self,
         layout: Layout,
         invalid_reads: PairSet,
-        late_events: RecordArray | None = None,
+        corrections: EventCorrections | None = None,
         refused_stamps: _RefusedStamps | None = None,
     ) -> None:
-        """`late_events` replace the events that the log gives for their operations."""
         self.stage = OrderingStage(layout)
-        self._late_operations = np.zeros(0, np.int64)
-        if late_events is not None:
-            self._late_operations = np.unique(late_events["operation"])
-            marked = late_events.copy()
-            marked["number"], marked["log_position"] = 0, _LATE_OFFSET + marked["log_position"]
-            self.stage.add_events(marked)
+        self.stage.set_corrections(corrections)
         self._invalid_reads = invalid_reads
         self._refused_stamps = refused_stamps or {}
         self._texts = kernels.create_texts(layout)
@@ -162,13 +165,10 @@ class ShardExporter:
         mask = np.zeros(gaps[0] if len(gaps) else len(records), np.bool_)
         count = kernels.select_first_occurrences(records[: len(mask)], self._numbers, mask)
         self.has_gap = count < len(records)
-        if len(self._late_operations):
-            mask &= ~np.isin(records["operation"][: len(mask)], self._late_operations)
-            mask |= log_positions[: len(mask)] >= _LATE_OFFSET
         is_result = (kinds == RecordKind.READ_RESULT) | (kinds == RecordKind.READ_LATE)
         indexes = np.flatnonzero(is_result & (records["content"] < 0))
         is_reported = self._invalid_reads.select_present(
-            records["address"][indexes], log_positions[indexes] % _LATE_OFFSET
+            records["address"][indexes], log_positions[indexes]
         )
         for index in indexes[is_reported].tolist():
             if is_piece(records["content"].item(index)):
@@ -199,7 +199,6 @@ class ShardExporter:
         rows = self._operations[:-1]
         operations, _, states = rows.T
         is_closed = (states != EMPTY) & np.isin(operations >> SEQUENCE_BITS, writers)
-        is_closed &= (states != kernels.OPEN_READ) | ~np.isin(operations, self._late_operations)
         operations, addresses, states = rows[is_closed].T
         fenced_writers = records["content"][kinds == RecordKind.WRITER_FENCED]
         outcomes = np.zeros(len(operations), RECORD_DTYPE)

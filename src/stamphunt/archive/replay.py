@@ -14,17 +14,16 @@ from stamphunt.archive.saved_shard import SavedShard
 from stamphunt.journal.errors import HistoryLostError
 from stamphunt.judge.content_store import ContentStore, DamagedFileError
 from stamphunt.judge.events import EventLog
-from stamphunt.judge.heal.consumer import HealConsumer
 from stamphunt.judge.heal.reports import HealReport, build_report
-from stamphunt.judge.judge import Judge
-from stamphunt.judge.ordering.ordered_judge import OrderedJudge
-from stamphunt.judge.ordering.stage import OrderingStage
 from stamphunt.judge.results import JudgeCounts
+from stamphunt.judge.shard_judge import ShardJudge
+from stamphunt.judge.snapshots import SnapshotStore
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import Consistency
 
 _SLICE_SECONDS = 1.0
+_SNAPSHOT_RECORDS = 1 << 24  # seconds of work, so that the snapshots cost little
 _MAX_THREADS = 4  # each has a judge, with a cache of up to 200 MiB
 
 
@@ -44,18 +43,17 @@ def replay_shards(
     def replay_shard(saved: SavedShard) -> Replay:
         shard_directory = directory / str(saved.shard)
         get_reader = cache(lambda: open_log_reader(spec.layout, saved))
-        judge = OrderedJudge(
-            Judge(spec.layout, consistency, shard_directory / "judge"),
-            OrderingStage(spec.layout),
-            lambda end_position: dataclasses.replace(get_reader(), end_position=end_position),
-            _SLICE_SECONDS,
-        )
-        heal = HealConsumer(judge)
+        store = ContentStore(shard_directory / "snapshots")
+        store.directory.mkdir(parents=True)
         events = EventLog(ContentStore(shard_directory))
-        evidence_gaps = asyncio.run(_apply_log(spec, saved, judge, events, cancellation))
-        return Replay(
-            events, evidence_gaps, _count_operations(judge.counts), build_report(heal.checker)
+        judge = ShardJudge(
+            SnapshotStore(spec.layout, consistency, store, shard_directory, _SLICE_SECONDS),
+            events,
+            lambda end_position: dataclasses.replace(get_reader(), end_position=end_position),
         )
+        evidence_gaps = asyncio.run(_apply_log(spec, saved, judge, cancellation))
+        operation_count = _count_operations(judge.ordered.counts)
+        return Replay(events, evidence_gaps, operation_count, build_report(judge.heal.checker))
 
     with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), _MAX_THREADS)) as executor:
         try:
@@ -70,17 +68,22 @@ def _count_operations(counts: JudgeCounts) -> int:
 
 
 async def _apply_log(
-    spec: RunSpec, saved: SavedShard, judge: OrderedJudge, events: EventLog, cancellation: Event
+    spec: RunSpec, saved: SavedShard, shard_judge: ShardJudge, cancellation: Event
 ) -> list[str]:
     """Return the reasons why the shard's history is incomplete."""
     evidence_gaps: list[str] = []
+    judge, snapshots = shard_judge.ordered, shard_judge.snapshots
     try:
         for item in saved.read_log():
             if cancellation.is_set():
                 break
             if not isinstance(item, HistoryLostError):
-                async for results in judge.apply_records(item):
-                    events.append(results)
+                async for _ in shard_judge.apply_records(item):
+                    pass
+                snapshots.delete_replaced_judges()
+                if await snapshots.retain_state(judge, shard_judge.heal, _SNAPSHOT_RECORDS):
+                    shard_judge.discard_expired_state()
+                    snapshots.delete_unused_files()
                 continue
             if not evidence_gaps:
                 evidence_gaps.append(

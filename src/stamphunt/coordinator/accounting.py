@@ -69,7 +69,14 @@ def compute_block_accounting(
         reads=_create_read_account(totals.reads_served, judged),
     ) + Accounting(
         block_writes=Account(unchecked={UncheckedReason.HISTORY_LOST: lost.writes_acknowledged}),
-        reads=Account(unchecked={UncheckedReason.HISTORY_LOST: lost.reads_served}),
+        reads=Account(
+            unchecked={
+                UncheckedReason.HISTORY_LOST: lost.reads_served,
+                UncheckedReason.REPLAY_LIMIT: sum(
+                    item.counts.reads_not_replayed for item in intact
+                ),
+            }
+        ),
     )
 
 

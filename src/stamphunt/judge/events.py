@@ -64,8 +64,7 @@ class EventLog(FailureGuard):
             events = self._last_read[1]
         return events[bisect.bisect_left(events, position, key=attrgetter("position")) :]
 
-    def iterate_batches(self) -> Iterator[list[Event]]:
-        position = 0
+    def iterate_batches(self, position: int = 0) -> Iterator[list[Event]]:
         while events := self.read_batch(position):
             yield events
             position = events[-1].position + 1

@@ -150,7 +150,8 @@ class ShardFollower:
             elif state.ordered.position < min_position or self.committed_position < 0:
                 self.check_journal_contact()
                 is_current = self._caught_up_at > deadline - _POLL_SECONDS
-                if time.monotonic() > deadline and (is_current or state.ordered.is_on_slow_path):
+                is_in_replay = state.shard_judge.is_in_replay
+                if time.monotonic() > deadline and (is_current or is_in_replay):
                     raise WatermarkPendingError(f"shard {self._shard} is before {min_position=}")
                 self._required_position = max(self._required_position, min_position)
                 self._demand.set()
@@ -209,7 +210,7 @@ class ShardFollower:
             group.create_task(self._publish_checkpoints(state, publication))
             group.create_task(
                 drop_stalled_hosts(
-                    state.ordered.stage,
+                    lambda: state.ordered.stage.get_host_watermarks(),
                     partial(self._journal.append, self._shard),
                     lambda: self._caught_up_at,
                 )
@@ -228,10 +229,10 @@ class ShardFollower:
         await asyncio.to_thread(self.store.delete_files, {*os.listdir(self.store.directory)} - kept)
         if checkpoint := publication.checkpoint:
             # The newest index runs are needed now, because the next run may absorb them.
-            files = [file for _, file in checkpoint.judge_files]
+            files = checkpoint.get_snapshot().get_files()
             files += [item.file for item in get_absorbable_files(checkpoint.index_files)]
             files += [item.file for item in checkpoint.event_files[-1:]]
-            files += filter(None, [checkpoint.ordering_file, checkpoint.heal_file])
+            files += filter(None, [checkpoint.replay_file])
             await self._replicator.fetch_files(publication, files, verify=True)
             files = [item.file for item in checkpoint.event_files]
             await self._replicator.fetch_files(publication, files, verify=False)
@@ -278,9 +279,9 @@ class ShardFollower:
                         await state.apply_records(chunk.records)
                     self.judged_record_count += len(chunk.records)
                     self._judged_log_position = end
-                    if count := state.ordered.partly_replayed_count:
+                    if count := state.shard_judge.expired_write_count:
                         count_exemption(self._context, UncheckedReason.REPLAY_LIMIT, count)
-                        state.ordered.partly_replayed_count = 0
+                        state.shard_judge.expired_write_count = 0
                     if self.observer and (judged := state.ordered.last_records):
                         self.observer(chunk.records, judged, state.ordered.position)
                     if not self._is_replaying:
@@ -322,7 +323,7 @@ class ShardFollower:
             self._read_started_at = None
 
     async def _read_records(self, position: int, max_records: int) -> RecordArray:
-        """The timeout ends a slow path that would keep its clients from asking another judge."""
+        """The timeout ends a replay that would keep its clients from asking another judge."""
         async with asyncio.timeout(_LOOKUP_TIMEOUT_SECONDS):
             return (await self._journal.read(self._shard, position, max_records)).records
 
@@ -334,6 +335,9 @@ class ShardFollower:
         if known.checkpoint:
             files = [item.file for item in known.checkpoint.index_files]
             await self._replicator.fetch_files(known, files, verify=False)
+            snapshots, latest = known.checkpoint.earlier_snapshots, known.checkpoint.get_snapshot()
+            earlier = {file for snapshot in snapshots for file in snapshot.get_files()}
+            await self._replicator.fetch_files(known, earlier - {*latest.get_files()}, verify=True)
         state.has_index_files.set()
         interval = self._context.spec.scenario.checker.checkpoint_interval
         kept_files = known.get_files()

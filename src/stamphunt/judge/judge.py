@@ -18,7 +18,6 @@ from stamphunt.judge.results import (
     JudgeCounts,
     LastRead,
     Note,
-    Violation,
     concatenate_states,
 )
 from stamphunt.judge.rule import batch, cache, checkpoint, dispatch, invariants, prefill, versions
@@ -26,7 +25,7 @@ from stamphunt.judge.rule import heap as h
 from stamphunt.judge.rule.classifier import Classifier, Subject
 from stamphunt.judge.rule.state import JudgeState
 from stamphunt.judge.sorted_runs import NO_KEY
-from stamphunt.model.arrays import BoolArray, Int64Array, RecordArray
+from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.model.content import PREFILL_STAMP, is_piece
 from stamphunt.model.layout import Layout
 from stamphunt.model.records import (
@@ -145,38 +144,6 @@ class Judge(FailureGuard):
         """Report old content again if it is still read `interval` positions later."""
         self._classifier.stale_repeat_interval = interval
 
-    def admit_violation(self, violation: Violation) -> bool:
-        """Record a violation that was found elsewhere, and return whether it is new."""
-        self._classifier.merge_file_defect(violation)
-        return self._classifier.admit_finding(violation.address, violation.kind, violation.content)
-
-    def admit_judged_bytes(self, content: int) -> None:
-        """Record that the bytes of the invalid `content` were judged elsewhere."""
-        self._classifier.admit_judged_bytes(content)
-
-    def admit_missing_bytes(self, replay: "Judge", content: int, read_count: int) -> None:
-        """Count up to `read_count` reads that `replay` took for a mix without their bytes."""
-        if assumed_count := replay._state.outcomes.add_missing_bytes(content, 0):
-            self._classifier.admit_missing_bytes(content, min(read_count, assumed_count))
-
-    def select_prefilled(self, addresses: Int64Array) -> BoolArray:
-        """Mark the blocks whose prefill is acknowledged."""
-        return self._state.prefill_acknowledged.contains(addresses)
-
-    def retire_stamp(self, address: int, stamp: int) -> bool:
-        """Make `stamp` illegal for the block from `position` on.
-
-        Return False, with no change, if its write can still land, the block has an open read, or
-        the block has no other version.
-        """
-        state, slots = self._state, np.empty(1, np.int64)
-        state.load_blocks(np.array([address]), slots)
-        state.reserve_nodes(1, 1)
-        state.heap[h.NOW] = self.position
-        is_retired = cache.retire_stamp(state.heap, state.slots, state.dirty, slots.item(), stamp)
-        state.flush_tombstones()
-        return is_retired
-
     def skip_gap(self, resume_position: int) -> None:
         """Continue after records that are lost. No ordering violation is reported afterwards."""
         if resume_position < self.position:
@@ -233,17 +200,6 @@ class Judge(FailureGuard):
     def find_last_reads(self, addresses: Int64Array) -> list[LastRead]:
         """`addresses` are a result of `BlockStates.list_undecided_addresses`."""
         return self._state.find_last_reads(addresses)
-
-    def record_late_read(self, read: LastRead) -> None:
-        """Compare later reads with `read`, whose content is one of several legal ones."""
-        state = self._state
-        state.load_blocks(np.array([read.address]), np.empty(1, np.int64))
-        if version := h.look_up_node(state.heap, read.content, read.address):
-            cache.record_read_begin(state.heap, state.slots, state.dirty, version, read.begin)
-
-    def is_acknowledged(self, address: int, stamp: int) -> bool:
-        """`stamp` is one of several legal contents of the block."""
-        return self._state.is_acknowledged(address, stamp)
 
     def find_scan_end(self, start: int, block_count: int) -> int:
         """Return an address above `start`, with roughly `block_count` written blocks between."""

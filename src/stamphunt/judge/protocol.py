@@ -15,7 +15,7 @@ class JudgeUnavailableError(RemoteError):
 
 
 class WatermarkPendingError(RemoteError):
-    """The judge waits for a watermark or its slow path, as any other would. Ask it again."""
+    """The judge waits for a watermark or a replay, as any other would. Ask it again."""
 
 
 class OrderingStatus(Struct, kw_only=True):
@@ -106,6 +106,20 @@ class RangeFile(Struct, frozen=True, array_like=True):
     entry_count: int
 
 
+class RuleSnapshot(Struct, frozen=True):
+    """The state of a shard's judge, stage and heal rule, from which a replay can start."""
+
+    log_position: int
+    watermark: int  # of the stage
+    judge_files: list[tuple[str, StoredFile]]  # with the names that the judge gave them
+    ordering_file: StoredFile | None
+    heal_file: StoredFile | None
+
+    def get_files(self) -> list[StoredFile]:
+        files = (file for _, file in self.judge_files)
+        return [*files, *filter(None, [self.ordering_file, self.heal_file])]
+
+
 class Checkpoint(Struct, kw_only=True):
     """Everything that a judge derives from the records of one shard before `position`."""
 
@@ -120,12 +134,19 @@ class Checkpoint(Struct, kw_only=True):
     lag_histogram: list[int]
     ordering_file: StoredFile | None = None  # None in format 1
     heal_file: StoredFile | None = None  # None before format 3
+    # Only a running judge needs these two. `replay_file` is None before the first replay.
+    replay_file: StoredFile | None = None
+    earlier_snapshots: list[RuleSnapshot] = []
+
+    def get_snapshot(self) -> RuleSnapshot:
+        """Its `watermark` is not set."""
+        return RuleSnapshot(self.position, 0, self.judge_files, self.ordering_file, self.heal_file)
 
     def get_files(self) -> list[StoredFile]:
-        side_files = (item.file for item in (*self.event_files, *self.index_files))
-        files = [*(file for _, file in self.judge_files), *side_files]
-        files += filter(None, [self.ordering_file, self.heal_file])
-        return list(dict.fromkeys(files))
+        snapshots = self.get_snapshot(), *self.earlier_snapshots
+        files = [file for snapshot in snapshots for file in snapshot.get_files()]
+        files += [item.file for item in (*self.event_files, *self.index_files)]
+        return list(dict.fromkeys(filter(None, [*files, self.replay_file])))
 
 
 PING: Method[None, None] = Method("judge.ping", None, None)

@@ -85,6 +85,7 @@ class JudgeCounts(Struct, kw_only=True):
     writes_unknown: int = 0
     writes_refused: int = 0
     reads_judged: int = 0  # including reads_mixed
+    reads_not_replayed: int = 0  # late results that wait for a replay, or are too old for one
     reads_failed: int = 0
     reads_abandoned: int = 0
     reads_mixed: int = 0  # legal byte-wise mixes under `regular`

@@ -6,20 +6,19 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, NoReturn, cast
+from typing import Any
 
 import numpy as np
 
 from stamphunt.judge.content_store import ContentStore
 from stamphunt.judge.events import EventLog
-from stamphunt.judge.heal.consumer import HealConsumer
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.operation_index.index import OperationIndex
 from stamphunt.judge.operation_index.log_reader import LogReader
-from stamphunt.judge.ordering.ordered_judge import OrderedJudge
-from stamphunt.judge.ordering.stage import OrderingStage
-from stamphunt.judge.protocol import Checkpoint, JudgeUnavailableError, StoredFile
+from stamphunt.judge.protocol import Checkpoint, StoredFile
 from stamphunt.judge.scheduler import yield_to_requests
+from stamphunt.judge.shard_judge import ShardJudge
+from stamphunt.judge.snapshots import SnapshotStore
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.histogram import create_histogram
 from stamphunt.model.records import RecordKind
@@ -28,37 +27,6 @@ from stamphunt.model.run import RunSpec
 _SLICE_SECONDS = 0.001  # requests are served between slices, so this bounds their latency
 # The judge need not wait while the index writes a run, which takes as long as judging this many.
 _MAX_UNINDEXED_RECORDS = 1 << 19
-
-
-class GuardedJudge(Judge):
-    """After a failure, it sends each caller to another judge."""
-
-    def _raise_failure(self, error: BaseException) -> NoReturn:
-        raise JudgeUnavailableError(repr(error)) from error
-
-
-def restore_judge(
-    spec: RunSpec,
-    checkpoint: Checkpoint,
-    store: ContentStore,
-    directory: Path,
-    link: Callable[[Path, Path], None] = os.link,
-    only_address: int | None = None,
-) -> GuardedJudge:
-    """Give the checkpoint's files their names in the empty `directory`, and open them."""
-    paths = [directory / Path(name).name for name, _ in checkpoint.judge_files]
-    for path, (_, file) in zip(paths, checkpoint.judge_files, strict=True):
-        link(store.get_path(file.digest).absolute(), path)
-    judge = GuardedJudge.restore(
-        spec.layout, spec.contract.consistency, directory, paths, only_address=only_address
-    )
-    return cast(GuardedJudge, judge)
-
-
-def restore_stage(spec: RunSpec, checkpoint: Checkpoint, store: ContentStore) -> OrderingStage:
-    if checkpoint.ordering_file is None:
-        return OrderingStage(spec.layout, checkpoint.position)
-    return OrderingStage.decode_checkpoint(spec.layout, store.read_bytes(checkpoint.ordering_file))
 
 
 class ShardState:
@@ -73,7 +41,7 @@ class ShardState:
         checkpoint: Checkpoint | None,
         read_records: Callable[[int, int], Awaitable[RecordArray]],
     ) -> None:
-        """`store` has the checkpoint's files, except possibly those of the index."""
+        """`store` has the checkpoint's files, except possibly the index and earlier snapshots."""
         self._run_id = spec.layout.run_id
         self._shard = shard
         self._store = store
@@ -84,25 +52,26 @@ class ShardState:
         self._read_records = read_records
         self._apply_lock = asyncio.Lock()
         self._checkpoint_lock = asyncio.Lock()
-        self._judge_files = dict(checkpoint.judge_files) if checkpoint else {}
         self._exported_files: list[StoredFile] = []
-        self.has_index_files = asyncio.Event()  # lookups wait until the caller sets it
+        self.has_index_files = asyncio.Event()  # lookups and replays wait until the caller sets it
         self.events = EventLog(store, checkpoint.event_files if checkpoint else [])
         self.index = OperationIndex(
             spec.layout, store, checkpoint.index_files if checkpoint else []
         )
-        if checkpoint:
-            self.judge = restore_judge(spec, checkpoint, store, directory)
-            stage = restore_stage(spec, checkpoint, store)
-            self.lag_histogram = np.array(checkpoint.lag_histogram, np.int64)
-        else:
-            self.judge = GuardedJudge(spec.layout, spec.contract.consistency, directory)
-            stage = OrderingStage(spec.layout)
-            self.lag_histogram = create_histogram()
-        self.judge.set_merge_executor(self._merge_thread)
-        self.ordered = OrderedJudge(self.judge, stage, self.create_reader, _SLICE_SECONDS)
-        heal_file = checkpoint.heal_file if checkpoint else None
-        self.heal = HealConsumer(self.ordered, store.read_bytes(heal_file) if heal_file else None)
+        self.lag_histogram = (
+            np.array(checkpoint.lag_histogram, np.int64) if checkpoint else create_histogram()
+        )
+        model = spec.layout, spec.contract.consistency
+        self._snapshots = SnapshotStore(
+            *model, store, directory, _SLICE_SECONDS, self._merge_thread
+        )
+        self.shard_judge = ShardJudge(self._snapshots, self.events, self.create_reader, checkpoint)
+        self.ordered, self.heal = self.shard_judge.ordered, self.shard_judge.heal
+
+    @property
+    def judge(self) -> Judge:
+        """A replay replaces it, so use it before the next `await`."""
+        return self.ordered.judge
 
     @property
     def log_position(self) -> int:
@@ -122,8 +91,7 @@ class ShardState:
             self._indexing.append((position, future))
         async with self._apply_lock:
             try:
-                async for events in self.ordered.apply_records(records):
-                    self.events.append(events)
+                async for _ in self.shard_judge.apply_records(records):
                     await yield_to_requests()
             except BaseException as error:
                 # Also after a cancellation, records were released that are not judged or kept.
@@ -154,9 +122,11 @@ class ShardState:
         """
         async with self._checkpoint_lock:
             async with self._apply_lock:
-                paths = self.judge.write_checkpoint()
-                ordering_data = self.ordered.stage.encode_checkpoint()
-                heal_data = self.heal.encode_checkpoint()
+                self.shard_judge.discard_expired_state()
+                unsaved = self._snapshots.capture_state(self.ordered, self.heal)
+                replay_data = None if is_export else self.shard_judge.encode_replay_state()
+                earlier = [] if is_export else list(self._snapshots.retained)
+                replay_count = self.shard_judge.replay_count
                 checkpoint = Checkpoint(
                     run_id=self._run_id,
                     shard=self._shard,
@@ -166,30 +136,33 @@ class ShardState:
                     event_files=self.events.write_files(),
                     index_files=[],
                     lag_histogram=self.lag_histogram.tolist(),
+                    earlier_snapshots=earlier,
                 )
             indexing = list(self._indexing)
             checkpoint.index_files = await self._run_lookup(self.index.write_files)
             for _, future in indexing:
                 future.result()  # an index that failed to take records must not be saved
-            checkpoint.ordering_file = await asyncio.to_thread(self._store.add_bytes, ordering_data)
-            checkpoint.heal_file = await asyncio.to_thread(self._store.add_bytes, heal_data)
-            for path in paths:
-                file = self._judge_files.get(path.name)
-                file = file or await asyncio.to_thread(self._store.add_link, path)
-                checkpoint.judge_files.append((path.name, file))
-            self._judge_files = dict(checkpoint.judge_files)
+            snapshot = await asyncio.to_thread(self._snapshots.save_state, unsaved)
+            checkpoint.judge_files = snapshot.judge_files
+            checkpoint.ordering_file = snapshot.ordering_file
+            checkpoint.heal_file = snapshot.heal_file
+            if replay_data:
+                checkpoint.replay_file = await asyncio.to_thread(self._store.add_bytes, replay_data)
+            if replay_count == self.shard_judge.replay_count:  # or else it is outdated
+                self._snapshots.retain_snapshot(snapshot)
             if is_export:
                 self._exported_files = checkpoint.get_files()
             return checkpoint
 
     async def delete_unused_files(self, kept_files: list[StoredFile]) -> None:
-        async with self._checkpoint_lock:
+        async with self._checkpoint_lock, self.shard_judge.replay_lock:
+            await asyncio.to_thread(self._snapshots.delete_replaced_judges)
             # Listing first is safe against files that are added meanwhile.
             names = await self._run_lookup(os.listdir, self._store.directory)
             used = [
                 *kept_files,
                 *self._exported_files,
-                *self._judge_files.values(),
+                *self._snapshots.list_files(),
                 *(item.file for item in (*self.events.get_sealed_files(), *self.index.files)),
             ]
             unused = set(names) - {file.digest for file in used}
@@ -200,7 +173,7 @@ class ShardState:
         await asyncio.to_thread(self._index_thread.shutdown)
         self.has_index_files.set()  # waiting lookups now fail
         await asyncio.to_thread(self._merge_thread.shutdown)
-        self.judge.close()
+        self._snapshots.close_judges()
 
     def _run_lookup(self, function: Callable[..., Any], *arguments: object) -> asyncio.Future[Any]:
         try:

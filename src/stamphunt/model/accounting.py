@@ -30,7 +30,7 @@ class UncheckedReason(StrEnum):
     UNKNOWN_LOCATION = "unknown_location"  # extents that the polls leave out, and failed polls
     RECHECK_LIMIT = "recheck_limit"  # suspect blocks and scripts that are left to the final audit
     BUSY_BLOCK = "busy_block"  # read-back replies that only an open or unknown write excuses
-    REPLAY_LIMIT = "replay_limit"  # late outcomes that were replayed with only a part of the log
+    REPLAY_LIMIT = "replay_limit"  # late outcomes that were too old for a replay
     BEYOND_FILE_SIZE = "beyond_file_size"  # copies of extents with wrong bytes only there
     REPLACED_FINDING = "replaced_finding"  # by a `lost_write` or a `late_heal` of the same data
 

@@ -4,8 +4,8 @@ import pytest
 
 from stamphunt.model.records import RecordKind
 from stamphunt.stamp.blocks import identify_bytes
+from tests.judge.ordering.test_late_outcomes import drop_first_host, mix_versions
 from tests.judge.ordering.test_ordered_judge import judge_log
-from tests.judge.ordering.test_slow_path import drop_first_host, mix_versions
 from tests.support.ordering_logs import LAYOUT, ScriptedLog
 
 

@@ -7,8 +7,8 @@ import pytest
 from stamphunt.judge.results import ContentChange, Violation
 from stamphunt.model.content import ZEROS
 from stamphunt.model.records import RecordKind
+from tests.judge.ordering.test_late_outcomes import create_log_with_old_writes, drop_first_host
 from tests.judge.ordering.test_ordered_judge import add_other_load
-from tests.judge.ordering.test_slow_path import create_log_with_old_writes, drop_first_host
 from tests.support.ordering_logs import LogJudge, ScriptedLog
 
 
@@ -39,7 +39,8 @@ async def list_content_changes(directory, reads, is_host_dropped, fence_seconds=
     log.add_control(RecordKind.GENERATION, 12.1)
     add_reads(read for read in reads if read[2] > 12)
     judge = LogJudge(log.finish_log(13), directory, "regular")
-    events = [item async for part in judge.ordered.apply_records(judge.log) for item in part]
+    await judge.apply_records()
+    events = judge.events
     assert all(isinstance(event, ContentChange) for event in events), events
     return [event.is_unacknowledged for event in events]
 
@@ -133,7 +134,8 @@ async def test_write_without_an_outcome_excuses_the_change_of_a_late_read(
     other.add_write(0, 11.3, 11.31)
     log.ship_records(11.5, 11.75, 12)
     judge = LogJudge(log.finish_log(13), tmp_path, "regular")
-    assert [item async for part in judge.ordered.apply_records(judge.log) for item in part] == []
+    await judge.apply_records()
+    assert judge.events == []
 
 
 async def test_lost_write_in_a_late_read_is_not_also_a_content_change(tmp_path):
@@ -143,11 +145,11 @@ async def test_lost_write_in_a_late_read_is_not_also_a_content_change(tmp_path):
     log.hosts[1].add_write(0, 0.3, 0.31)
     drop_first_host(log)
     judge = LogJudge(log.finish_log(13), tmp_path, "regular")
-    events = [item async for part in judge.ordered.apply_records(judge.log) for item in part]
+    await judge.apply_records()
+    events = judge.events
     assert [type(event) for event in events] == [Violation]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any write may be that writer's")
 async def test_late_read_of_a_rewritten_block_is_compared_after_a_writer_fence(tmp_path):
     def drop_host_and_fence_a_writer(log, drop_host=drop_first_host):
         drop_host(log)

@@ -5,11 +5,9 @@ import itertools
 import numpy as np
 import pytest
 
-from stamphunt.archive.export import ShardExporter
-from stamphunt.archive.late_calls import find_late_events
+from stamphunt.archive.export import ShardExporter, find_corrections
 from stamphunt.findings.pair_set import PairSet
 from stamphunt.judge.operation_index.operations import OperationFinder
-from stamphunt.judge.ordering import replay_entries
 from stamphunt.judge.ordering.proof import compute_order_proof
 from stamphunt.judge.ordering.rows import concatenate_rows
 from stamphunt.model.findings import FindingKind
@@ -137,25 +135,9 @@ async def test_a_read_that_returns_after_its_timeout_is_judged(tmp_path, delay, 
     assert judge.ordered.counts.reads_judged == 4
     invalid_reads = PairSet()
     invalid_reads.add(np.array([3]), np.array([judge.violations[1].log_position]))
-    exporter = ShardExporter(LAYOUT, invalid_reads, find_late_events(LAYOUT, lambda: [judge.log]))
+    exporter = ShardExporter(LAYOUT, invalid_reads, find_corrections(LAYOUT, [judge.log]))
     text = b"".join(exporter.format_records(judge.log))
     assert text.count(b'"ok", "f": "read"') == 4
-
-
-@pytest.mark.parametrize(("page_count", "expected_count"), [(1, 1), (100, 0)])
-async def test_a_replay_with_a_part_of_the_log_is_counted(
-    tmp_path, monkeypatch, page_count, expected_count
-):
-    monkeypatch.setattr(replay_entries, "_MAX_WINDOW_PAGES", page_count)
-    log = ScriptedLog()
-    writer, reader = log.hosts
-    read = reader.create_operation()
-    reader.add_record(RecordKind.READ_ABANDONED, 0, read, 0.1, 0.15)
-    add_other_load(log, writer, 0.2, 6000)
-    log.ship_records(0.6, 0.7)
-    reader.add_record(RecordKind.READ_LATE, 0, read, 0.1, 100, content=0)
-    judge = await judge_log(log, 101, tmp_path)
-    assert judge.ordered.partly_replayed_count == expected_count
 
 
 async def test_the_outcomes_of_a_dropped_host_are_judged_at_their_true_times(tmp_path):

@@ -67,7 +67,7 @@ def test_a_correct_store_gets_no_finding(tmp_path, seed):
     judge, false_finding_count = asyncio.run(judge_simulation(simulation, tmp_path, seed))
     assert (judge.violations, false_finding_count) == ([], 0)
     assert not judge.ordered.judge.history_lost
-    assert not judge.ordered.stage.has_late_outcomes
+    assert not len(judge.ordered.stage.late_outcomes)
 
     replies = decode_replies(simulation.log)
     replies = np.unique(

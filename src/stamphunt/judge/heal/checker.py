@@ -112,6 +112,10 @@ class HealChecker:
         results, self._results = self._results, []
         return results
 
+    def replace_state(self, state: HealState) -> None:
+        self.state = state
+        self._index_heals()
+
     def get_unread_writes(self) -> RecordArray:
         return np.frombuffer(bytes(self.state.unread_writes), WRITE_DTYPE)
 

@@ -49,13 +49,17 @@ class HealConsumer:
 
     def __init__(self, ordered: OrderedJudge, checkpoint: bytes | None = None) -> None:
         """`checkpoint` is a result of `encode_checkpoint`."""
-        self._judge = ordered.judge
+        self._ordered = ordered
         self.checker = HealChecker(
             msgpack.decode(zstandard.decompress(checkpoint), type=HealState) if checkpoint else None
         )
         self.work_seconds = 0.0  # on observations, until the observer resets it
         ordered.record_consumers.append(self._consume_records)
         ordered.message_consumers.append(self._consume_message)
+
+    def adopt_state(self, replay: "HealConsumer") -> None:
+        """Continue with what `replay` has decided, with the true times of late outcomes."""
+        self.checker.replace_state(replay.checker.state)
 
     def encode_checkpoint(self) -> bytes:
         return zstandard.compress(msgpack.encode(self.checker.state), 1)
@@ -65,7 +69,9 @@ class HealConsumer:
             return
         records = ordered.records
         indexes = np.flatnonzero(_IS_OUTCOME[records["kind"]])
-        indexes = indexes[records["address"][indexes] >> FILE_SHIFT < self._judge.layout.file_count]
+        indexes = indexes[
+            records["address"][indexes] >> FILE_SHIFT < self._ordered.judge.layout.file_count
+        ]
         if len(indexes):
             counts = records["count"][indexes].astype(np.int64)
             writes, owners = np.empty(counts.sum(), WRITE_DTYPE), np.repeat(indexes, counts)
@@ -77,7 +83,7 @@ class HealConsumer:
 
     def _consume_message(self, message: Message) -> list[Event]:
         state = self.checker.state
-        if self._judge.history_lost:
+        if self._ordered.judge.history_lost:
             state.failure = state.failure or UnobservedReason.HISTORY_LOST
         match message.message_type:
             case MessageType.FAULT_UPDATE:
@@ -88,7 +94,7 @@ class HealConsumer:
             case MessageType.OBSERVATION:
                 started_at, read = time.monotonic(), message.decode_value(ReplicaObservation)
                 addresses = np.array([block.address for block in read.blocks], np.int64)
-                states = list_block_states(self._judge, addresses)
+                states = list_block_states(self._ordered.judge, addresses)
                 self._apply_record(JudgedObservation(read, states, message.position))
                 self.work_seconds += time.monotonic() - started_at
         return []

@@ -19,7 +19,6 @@ from stamphunt.judge.operation_index.runs import RunReader, encode_run
 from stamphunt.judge.protocol import RangeFile
 from stamphunt.judge.sorted_runs import NO_KEY
 from stamphunt.model.arrays import Int64Array, RecordArray
-from stamphunt.model.content import WRITER_LIMIT
 from stamphunt.model.layout import Layout
 from stamphunt.model.records import RECORD_DTYPE
 
@@ -203,10 +202,9 @@ class OperationIndex(FailureGuard):
             pages.update(_get_pages(np.concatenate(ranges), start).tolist())
         return pages
 
-    def find_writer_pages(self, writers: Collection[int] | None, position: int) -> set[int]:
-        """Return the pages from `position` on that close or fence one of `writers`, or any."""
-        spans = [(0, WRITER_LIMIT - 1)] if writers is None else [(item, item) for item in writers]
-        bounds = [_make_bounds(keys.WRITER_CLASS, *span) for span in spans]
+    def find_writer_pages(self, writers: Collection[int], position: int) -> set[int]:
+        """Return the pages from `position` on that close or fence one of `writers`."""
+        bounds = [_make_bounds(keys.WRITER_CLASS, writer, writer) for writer in writers]
         pages: set[int] = set()
         for start, ranges in self._search_runs(bounds):
             pages.update(_get_pages(np.concatenate(ranges), start).tolist())

@@ -35,15 +35,6 @@ def select_covering(entries: RecordArray, addresses: Int64Array) -> BoolArray:
     return is_covering
 
 
-def expand_blocks(rows: RecordArray) -> RecordArray:
-    """Return a copy of each row for each block that it covers."""
-    counts = rows["count"].astype(np.int64)
-    blocks = rows.take(np.repeat(np.arange(len(rows)), counts))
-    blocks["address"] += np.arange(len(blocks)) - np.repeat(np.cumsum(counts) - counts, counts)
-    blocks["count"] = 1
-    return blocks
-
-
 @dataclass(kw_only=True)
 class LogReader:
     index: OperationIndex
@@ -51,7 +42,10 @@ class LogReader:
     read_records: Callable[[int, int], Awaitable[RecordArray]]  # (log position, max_records)
     run_lookup: Callable[..., Awaitable[Any]] = call_directly  # calls a method of the index
     has_missed_records: bool = False  # a part of the log that was needed is lost
-    has_skipped_pages: bool = False  # set by a caller that has reached its limit
+
+    async def wait_for_files(self) -> None:
+        """Wait until the judge has all files of the checkpoint that it has restored."""
+        await self.run_lookup(int)
 
     async def find_block_pages(
         self, address: int, log_position: int, count_before: int, count_after: int
@@ -64,9 +58,7 @@ class LogReader:
     async def find_stamp_pages(self, stamps: Collection[int]) -> set[int]:
         return set(await self.run_lookup(self.index.find_stamp_pages, stamps))
 
-    async def find_writer_pages(
-        self, writers: Collection[int] | None, log_position: int
-    ) -> set[int]:
+    async def find_writer_pages(self, writers: Collection[int], log_position: int) -> set[int]:
         return set(await self.run_lookup(self.index.find_writer_pages, writers, log_position))
 
     async def read_entries(self, pages: Iterable[int], select: EntryFilter) -> RecordArray:
@@ -81,9 +73,9 @@ class LogReader:
     async def read_payload(self, owner_position: int) -> RecordArray:
         """Return the PAYLOAD records of the record at `owner_position`; none if they are lost."""
         start = owner_position + 1
-        for _, first in await self._read_ranges(start, start + 1):
+        for _, first in await self.read_ranges(start, start + 1):
             length = 1 - (-int(first["address"][0]) // PAYLOAD_BYTES_PER_RECORD)
-            for _, records in await self._read_ranges(start, start + length):
+            for _, records in await self.read_ranges(start, start + length):
                 if len(records) == length:
                     return records
         return np.zeros(0, RECORD_DTYPE)
@@ -91,12 +83,12 @@ class LogReader:
     async def _read_page(self, page: int) -> RecordArray:
         start = page * PAGE_RECORDS
         end = min(start + PAGE_RECORDS, self.end_position)
-        ranges = await self._read_ranges(max(start - LOOKBACK_RECORDS, 0), end)
+        ranges = await self.read_ranges(max(start - LOOKBACK_RECORDS, 0), end)
         parts = [decode_entries(records, position) for position, records in ranges]
         entries = concatenate_rows([np.zeros(0, ENTRY_DTYPE), *parts])
         return entries[entries["log_position"].searchsorted(start) :]
 
-    async def _read_ranges(self, position: int, end: int) -> list[tuple[int, RecordArray]]:
+    async def read_ranges(self, position: int, end: int) -> list[tuple[int, RecordArray]]:
         """Return the log position and the records of each range that is not lost."""
         ranges: list[tuple[int, list[RecordArray]]] = [(position, [])]
         while position < end:

@@ -13,7 +13,6 @@ from stamphunt.judge.operation_index.assembly import (
 )
 from stamphunt.judge.operation_index.keys import PAGE_RECORDS
 from stamphunt.judge.operation_index.log_reader import LogReader, select_covering
-from stamphunt.judge.ordering.replay_entries import select_writes
 from stamphunt.judge.ordering.rows import select_rows
 from stamphunt.judge.results import UNFENCED_UNKNOWN, WRITE_OPEN, BlockStates
 from stamphunt.model.arrays import Int64Array, RecordArray
@@ -52,32 +51,19 @@ class OperationFinder:
         """
         if not (stamp_pages := await self._reader.find_stamp_pages([stamp])):
             return []
-        return await self._find_writes(address, stamp_pages, _MAX_WRITE_PAGES)
-
-    async def find_all_writes(self, address: int, max_page_count: int) -> list[Operation]:
-        """Like `find_writes_since`, from the start of the log. An intent alone is not found."""
-        return await self._find_writes(address, set(), max_page_count)
-
-    async def find_last_writer_end(self) -> int:
-        """Return the position of the last close or fence of a writer, or -1."""
-        reader = self._reader
-        pages = sorted(await reader.find_writer_pages(None, 0))
-        # The records of the last of these pages may all be after `end_position`.
-        pages = [page for page in pages if page * PAGE_RECORDS < reader.end_position][-2:]
-        return int((await reader.read_entries(pages, select_writer_ends))["end"].max(initial=-1))
-
-    async def _find_writes(
-        self, address: int, stamp_pages: set[int], max_page_count: int
-    ) -> list[Operation]:
         reader, addresses = self._reader, np.array([address])
         block_pages, has_later_pages = await reader.find_block_pages(
-            address, min(stamp_pages, default=0) * PAGE_RECORDS, 1, max_page_count
+            address, min(stamp_pages) * PAGE_RECORDS, 1, _MAX_WRITE_PAGES
         )
         if has_later_pages:
             return []
 
         def select_entries(entries: RecordArray) -> RecordArray:
-            return select_writes(_select_requests(addresses, entries))
+            entries = _select_requests(addresses, entries)
+            kinds = entries["kind"]
+            return entries[
+                (kinds <= RecordKind.WRITE_FENCED) | (kinds >= RecordKind.WRITE_NOT_ISSUED)
+            ]
 
         pages = stamp_pages.union(block_pages)
         selected = list_entries(await reader.read_entries(pages, select_entries))

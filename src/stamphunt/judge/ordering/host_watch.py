@@ -10,7 +10,6 @@ import time
 from collections.abc import Awaitable, Callable
 
 from stamphunt.judge.ordering.rows import concatenate_rows
-from stamphunt.judge.ordering.stage import OrderingStage
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.records import RecordKind, make_control_record
 
@@ -21,11 +20,11 @@ _CHECK_INTERVAL_SECONDS = 2
 
 
 async def drop_stalled_hosts(
-    stage: OrderingStage,
+    get_watermarks: Callable[[], dict[int, int]],
     append_records: Callable[[RecordArray], Awaitable[int]],
     get_caught_up_time: Callable[[], float],
 ) -> None:
-    """Time counts only while `stage` has recently been at the end of the log."""
+    """Time counts only while the ordering stage has recently been at the end of the log."""
     previous: dict[int, int] = {}
     stalled_seconds: dict[int, int] = {}
     while True:
@@ -33,7 +32,7 @@ async def drop_stalled_hosts(
         await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
         if get_caught_up_time() < checked_at:
             continue
-        watermarks = stage.get_host_watermarks()
+        watermarks = get_watermarks()
         stalled_seconds = {
             host: stalled_seconds.get(host, 0) + _CHECK_INTERVAL_SECONDS
             for host, watermark in watermarks.items()

@@ -92,7 +92,6 @@ def _apply_batch(
     host = header["host"]
     is_resent = header["encoded_at"] <= state.hosts[host]["encoded_at"]
     has_result, payload_start = False, start + header["length"]
-    first_late_index = state.totals[0]["late_count"]
     for record in log.records[start : start + min(header["length"], batch_format.LOOKBACK_RECORDS)]:
         if record["kind"] <= RecordKind.READ_LATE.value:
             hash_table.prefetch_key(state.operations, record["operation"])
@@ -105,7 +104,6 @@ def _apply_batch(
             operations.apply_write(state, entry, host)
         elif kind != RecordKind.READ_BEGIN.value or not is_resent:  # the read may have ended since
             has_result = operations.apply_read(state, entry, host)
-    operations.mark_open_reads(state, first_late_index)
     if has_result:
         sort_key = state.events[state.totals[0]["event_count"] - 1]["sort_key"]
         for index in range(payload_start, start + header["length"]):
@@ -113,22 +111,18 @@ def _apply_batch(
 
 
 @subroutine
-def _join_host(state: StageArrays, header: np.void, log_position: int) -> None:
+def _join_host(state: StageArrays, header: np.void) -> None:
     """`header` is a BATCH or a WATERMARK."""
     host, totals = state.hosts[header["host"]], state.totals[0]
     totals["max_time"] = max(totals["max_time"], header["encoded_at"])
-    if not host["spool_id"]:
-        host["synchronized_position"] = log_position
     host["is_active"], host["spool_id"] = True, header["spool_id"]
 
 
 @subroutine
-def _apply_watermark(state: StageArrays, record: np.void, log_position: int) -> None:
+def _apply_watermark(state: StageArrays, record: np.void) -> None:
     host = state.hosts[record["host"]]
     host["watermark"] = max(host["watermark"], record["watermark"])
     host["encoded_at"] = max(host["encoded_at"], record["encoded_at"])
-    if host["watermark"] >= state.totals[0]["watermark"]:
-        host["synchronized_position"] = log_position
 
 
 @subroutine
@@ -168,6 +162,8 @@ def _apply_untimed(state: StageArrays, records: RecordArray, log_position: int) 
     sort_key = stage_state.make_sort_key(stage_state.get_present_time(state), True)
     for index in range(len(records)):
         _copy_event(state, records[index], sort_key, log_position + index)
+    if owner["kind"] == RecordKind.GENERATION.value:  # a replay is not deferred after the load
+        state.events[totals["event_count"] - 1]["content"] = state.hosts["is_active"].sum()
 
 
 @subroutine
@@ -235,7 +231,7 @@ def _has_capacity(state: StageArrays, log: LogView, index: int, length: int) -> 
     if (
         has_host
         and required_count <= len(state.events)
-        and totals["late_count"] + entry_count <= len(state.late)
+        and totals["late_count"] + 2 * entry_count <= len(state.late)
         and hash_table.has_capacity(state.operations, totals["operation_count"] + entry_count)
         and hash_table.has_capacity(state.writers, totals["writer_count"] + entry_count)
     ):
@@ -279,12 +275,12 @@ def ingest_records(
             order = np.argsort(events["address"].copy(), kind="mergesort")
             events[:] = events[order[np.argsort(events["operation"][order], kind="mergesort")]]
         if kind in (RecordKind.BATCH.value, RecordKind.WATERMARK.value):
-            _join_host(state, log.batches[index], log_position + index)
+            _join_host(state, log.batches[index])
         if kind == RecordKind.BATCH.value:
             _apply_batch(state, log, index, log_position, decoded)
             is_indexed = False
         elif kind == RecordKind.WATERMARK.value:
-            _apply_watermark(state, log.watermarks[index], log_position + index)
+            _apply_watermark(state, log.watermarks[index])
             is_dropped = log.watermarks[index]["is_last"] != 0
         elif kind <= RecordKind.PAYLOAD.value or kind == RecordKind.MESSAGE.value:
             _apply_untimed(state, log.records[index : index + length], log_position + index)

@@ -10,8 +10,6 @@ import numpy as np
 from stamphunt.judge.ordering import encoder_kernels, hash_table
 from stamphunt.judge.ordering.stage_state import (
     NEVER,
-    READING_STATES,
-    REPLAY_REQUEST_KIND,
     UNREPORTED_STATES,
     OperationState,
     StageArrays,
@@ -51,42 +49,46 @@ def _add_end(state: StageArrays, kind: int, entry: np.void, begin: int) -> None:
 
 
 @subroutine
-def _add_late(state: StageArrays, entry: np.void, start_position: int) -> None:
-    totals = state.totals[0]
-    late = state.late[totals["late_count"]]
-    totals["late_count"] += 1
-    encoder_kernels.copy_record(entry, late)
-    late["end"], late["due_at"] = entry["end"], max(entry["end"], totals["watermark"])
-    late["start_position"], late["log_position"] = start_position, entry["log_position"]
+def _add_correction(
+    state: StageArrays, kind: int, entry: np.void, sort_key: int, start_time: int, due_at: int
+) -> np.void:
+    row: np.void = state.late[state.totals[0]["late_count"]]
+    state.totals[0]["late_count"] += 1
+    encoder_kernels.copy_record(entry, row)
+    row["kind"], row["sort_key"] = kind, sort_key
+    row["start_time"], row["due_at"] = start_time, due_at
+    _set_clock(row, entry, entry["completed_at"] if sort_key & 1 else entry["issued_at"])
+    if not sort_key & 1:
+        row["content"] = row["flags"] = 0
+    return row
 
 
 @subroutine
-def _request_replay(state: StageArrays, result: np.void, start_position: int) -> None:
-    """The row has no operation or content, because the judge gets and counts `result` itself."""
-    _add_late(state, result, start_position)
-    late = state.late[state.totals[0]["late_count"] - 1]
-    late["kind"], late["end"] = REPLAY_REQUEST_KIND, result["begin"]
-    late["operation"] = late["content"] = late["flags"] = 0
+def _correct_write(state: StageArrays, entry: np.void, write: np.void, is_unreported: bool) -> None:
+    """The judge has an unreported write from the time at which its host stopped reporting."""
+    watermark, kind = state.totals[0]["watermark"], RecordKind.WRITE_INTENT.value
+    start_time = end = max(entry["end"], write["begin"] if write["key"] else 0)
+    due_at = max(end, watermark)
+    if is_unreported and entry["begin"] > write["begin"]:
+        start_time, sort_key = write["begin"], make_sort_key(entry["begin"], False)
+        row = _add_correction(state, kind, entry, sort_key, start_time, due_at)
+        row["address"], row["count"] = write["address"], write["count"]
+    if end < watermark:
+        _add_correction(state, entry["kind"], entry, make_sort_key(end, True), start_time, due_at)
 
 
 @subroutine
-def mark_open_reads(state: StageArrays, first_late_index: int) -> None:
-    """Mark the open reads that began after a late call, from `first_late_index` on, of their block.
-
-    The judge opened them without that call's outcome, and its replay may precede their results.
-    """
-    late_rows = state.late[first_late_index : state.totals[0]["late_count"]]
-    if not len(late_rows):
-        return
-    for read in state.operations:
-        if read["key"] and read["state"] == OperationState.READING.value:
-            for late in late_rows:
-                if (
-                    late["kind"] != REPLAY_REQUEST_KIND
-                    and late["end"] <= read["begin"]
-                    and -np.int64(read["count"]) < read["address"] - late["address"] < late["count"]
-                ):
-                    read["state"] = OperationState.READING_AFTER_LATE_CALL.value
+def _correct_read(state: StageArrays, entry: np.void, begin: int, abandoned_at: int) -> None:
+    """`abandoned_at` is 0 if the judge has never opened the read."""
+    end = max(entry["end"], begin)
+    start_time = min(abandoned_at, end) if abandoned_at else begin
+    due_at = max(end, state.totals[0]["watermark"])
+    if not abandoned_at:
+        kind = RecordKind.READ_BEGIN.value
+        _add_correction(state, kind, entry, make_sort_key(begin, False), start_time, due_at)
+    kind = RecordKind.READ_RESULT.value
+    _add_correction(state, kind, entry, make_sort_key(end, True), start_time, due_at)
+    state.totals[0]["late_read_count"] += entry["count"]
 
 
 @subroutine
@@ -137,7 +139,10 @@ def apply_write(state: StageArrays, entry: np.void, host: int) -> None:
     is_planned = is_open and write["state"] == OperationState.PLANNED.value
     if kind == RecordKind.WRITE_NOT_ISSUED.value:
         if is_unreported:
-            add_event(state, kind, stamp, write, make_sort_key(get_present_time(state), True))
+            begin, now = write["begin"], max(get_present_time(state), write["begin"])
+            add_event(state, kind, stamp, write, make_sort_key(now, True))
+            row = _add_correction(state, kind, entry, make_sort_key(begin, True), begin, now)
+            row["address"], row["count"] = write["address"], write["count"]
         if is_unreported or is_planned:
             _close_operation(state, index)
         return
@@ -149,10 +154,7 @@ def apply_write(state: StageArrays, entry: np.void, host: int) -> None:
     _add_end(state, kind, entry, write["begin"] if is_open else 0)
     if kind == RecordKind.WRITE_STARTED.value:
         return
-    if is_unreported:
-        _add_late(state, entry, write["log_position"])
-    elif entry["end"] < state.totals[0]["watermark"]:
-        _add_late(state, entry, state.hosts[host]["synchronized_position"])
+    _correct_write(state, entry, write, is_unreported)
     if is_open:
         _close_operation(state, index)
 
@@ -169,7 +171,6 @@ def _abandon_read(state: StageArrays, read: np.void, time: int) -> None:
 def _start_read(state: StageArrays, read: np.void, entry: np.void, host: int) -> None:
     _open_operation(state, read, entry, host)
     read["state"] = OperationState.READING.value
-    read["log_position"] = state.hosts[host]["synchronized_position"]
     if entry["begin"] < state.totals[0]["watermark"]:
         read["begin"], read["abandoned_at"] = entry["begin"], 0  # the judge never opens it
     else:
@@ -191,27 +192,21 @@ def apply_read(state: StageArrays, entry: np.void, host: int) -> bool:
             _abandon_read(state, read, end + ABANDONED_READ_NANOSECONDS)
         return False
 
-    needs_replay = False
     if read["key"]:
-        needs_replay = read["state"] == OperationState.READING_AFTER_LATE_CALL.value
-        is_late, begin = end >= read["abandoned_at"], read["begin"]
-        start_position = read["log_position"]
+        begin, abandoned_at = read["begin"], read["abandoned_at"]
         read["remaining_count"] -= min(entry["count"], read["remaining_count"])
         if not read["remaining_count"]:
             _close_operation(state, index)
+    elif entry["begin"] < totals["watermark"]:
+        begin, abandoned_at = entry["begin"], 0
     else:
-        is_late = entry["begin"] < totals["watermark"]
-        begin = 0 if is_late else _add_begin(state, RecordKind.READ_BEGIN.value, entry, entry)
-        start_position = state.hosts[host]["synchronized_position"]
-    has_failed = kind == RecordKind.READ_FAILED.value
+        begin, abandoned_at = _add_begin(state, RecordKind.READ_BEGIN.value, entry, entry), NEVER
+    has_failed, is_late = kind == RecordKind.READ_FAILED.value, end >= abandoned_at
     if not is_late:
         _add_end(state, kind if has_failed else RecordKind.READ_RESULT.value, entry, begin)
-        if needs_replay and not has_failed:
-            _request_replay(state, entry, start_position)
     elif not has_failed:
-        _add_late(state, entry, start_position)
-        totals["late_read_count"] += entry["count"]
-    return not is_late
+        _correct_read(state, entry, begin, abandoned_at)
+    return bool(not is_late)
 
 
 @subroutine
@@ -224,7 +219,7 @@ def end_unreported(
     With `is_dropped`, its client may only be paused, so the write stays open in the judge.
     """
     key, now = operation["key"], max(get_present_time(state), operation["begin"])
-    if operation["state"] in READING_STATES:
+    if operation["state"] == OperationState.READING.value:
         _abandon_read(state, operation, now + read_delay)
     elif operation["state"] != OperationState.UNREPORTED.value:
         if operation["state"] == OperationState.PLANNED.value:
@@ -240,12 +235,12 @@ def end_unreported(
 
 @subroutine
 def remove_abandoned_reads(state: StageArrays, abandoned_before: int) -> None:
-    """A later result is still judged, but its replay may start after the read began."""
+    """A later result is still replayed, from the begin in its own record."""
     for index in range(len(state.operations)):
         read = state.operations[index]
         while (  # a deletion moves another row here
             read["key"]
-            and read["state"] in READING_STATES
+            and read["state"] == OperationState.READING.value
             and max(read["begin"], read["abandoned_at"]) < abandoned_before
         ):
             _close_operation(state, index)

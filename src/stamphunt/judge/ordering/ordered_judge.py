@@ -1,24 +1,20 @@
-"""One shard's judge behind its ordering stage, with the slow path for late outcomes."""
+"""One shard's judge behind its ordering stage. `judge.shard_judge` adds the late outcomes."""
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from typing import NamedTuple
 
 import numpy as np
 
 from stamphunt.judge.judge import Judge
-from stamphunt.judge.operation_index.log_reader import LogReader
-from stamphunt.judge.ordering import slow_path
-from stamphunt.judge.ordering.replay_entries import get_operations
 from stamphunt.judge.ordering.sorting import OrderedRecords
 from stamphunt.judge.ordering.stage import OrderingStage
-from stamphunt.judge.ordering.stage_state import OVERWRITTEN_KIND
 from stamphunt.judge.protocol import OrderingStatus
 from stamphunt.judge.results import Event, JudgeCounts, Note
 from stamphunt.model.arrays import Int64Array, RecordArray
 from stamphunt.model.messages import Message, count_message_records, decode_message
-from stamphunt.model.records import FLAG_HAS_PAYLOAD, RecordKind
+from stamphunt.model.records import RecordKind
 
 # A violation costs as much as hundreds of legal blocks, so the size of a slice follows the time
 # that the last one took.
@@ -43,27 +39,18 @@ class _StageSnapshot(NamedTuple):
 
 
 class OrderedJudge:
-    def __init__(
-        self,
-        judge: Judge,
-        stage: OrderingStage,
-        create_reader: Callable[[int], LogReader],
-        slice_seconds: float,
-    ) -> None:
-        """`create_reader` takes the log position at which the reader's log ends."""
+    def __init__(self, judge: Judge, stage: OrderingStage, slice_seconds: float) -> None:
         self.judge = judge
         judge.repeat_stale_reads(_STALE_REPEAT_NANOSECONDS)
         self.stage = stage
         stage.restore_outcome_counts(judge.counts)
         self.position = stage.position  # every event with a smaller time has been judged
-        self.is_on_slow_path = False
-        self.partly_replayed_count = 0  # of late outcomes; the caller resets it
-        self.last_records: OrderedRecords | None = None  # of the last `apply_records`
+        self.replayed_read_count = 0  # the part of `stage.late_read_count` that `judge` has judged
+        self.last_records: OrderedRecords | None = None  # of the last `order_records`
         # They get the operations before each message, in slices of any size.
         self.record_consumers: list[Callable[[OrderedRecords], None]] = []
         self.message_consumers: list[MessageConsumer] = []
         self._snapshot: _StageSnapshot | None = None  # while a thread changes the stage
-        self._create_reader = create_reader
         self._slice_seconds = slice_seconds
         self._max_slice_blocks = int(slice_seconds * _MAX_SLICE_BLOCKS_PER_SECOND)
         self._slice_blocks = self._max_slice_blocks
@@ -71,7 +58,8 @@ class OrderedJudge:
     @property
     def counts(self) -> JudgeCounts:
         counts = self.judge.counts
-        counts.reads_judged += (self._snapshot or self.stage).late_read_count
+        late_count = (self._snapshot or self.stage).late_read_count
+        counts.reads_not_replayed = late_count - self.replayed_read_count
         return counts
 
     @property
@@ -92,11 +80,17 @@ class OrderedJudge:
 
         Between slices the judge may be queried, but neither it nor the stage may be checkpointed.
         """
-        ordered = self.last_records = await self._order_records(records)
+        for events in self.apply_ordered(await self.order_records(records)):
+            yield events
+        self.advance_position()
+
+    def apply_ordered(self, ordered: OrderedRecords) -> Iterator[list[Event]]:
+        """Apply a part of the result of `order_records`. `advance_position` follows the last."""
+        if len(ordered.positions) and ordered.positions[0] < self.judge.position:  # after a replay
+            minimums = self.judge.position + np.arange(len(ordered.positions))
+            ordered = ordered._replace(positions=np.maximum(ordered.positions, minimums))
         kinds = ordered.records["kind"]
         is_stop = (kinds == RecordKind.NUMBER_GAP.value) | (kinds == RecordKind.MESSAGE.value)
-        if self.stage.has_late_outcomes:
-            is_stop |= kinds == RecordKind.GENERATION.value
         totals = np.cumsum(ordered.records["count"], dtype=np.int64)
         start = 0
         for stop in (*np.flatnonzero(is_stop).tolist(), len(kinds)):
@@ -111,8 +105,11 @@ class OrderedJudge:
                 yield self._apply_message(message)
                 start = stop + count_message_records(message)
             elif stop < len(kinds):
-                yield await self._handle_stop(ordered.select_range(stop, stop + 1))
+                self.judge.skip_gap(int(ordered.positions[stop]))
+                self.judge.advance_position(self.judge.position + 1)
                 start = stop + 1
+
+    def advance_position(self) -> None:
         self.judge.advance_position(self.stage.position)
         self.position = self.stage.position
 
@@ -122,7 +119,11 @@ class OrderedJudge:
         self.judge.skip_gap(max(self.judge.position, self.stage.position))
         self.position = self.stage.position
 
-    async def _order_records(self, records: RecordArray) -> OrderedRecords:
+    async def order_records(self, records: RecordArray) -> OrderedRecords:
+        self.last_records = await self._run_stage(records)
+        return self.last_records
+
+    async def _run_stage(self, records: RecordArray) -> OrderedRecords:
         stage = self.stage
         if len(records) + stage.pending_count <= _MAX_INLINE_ROW_COUNT:
             return stage.order_records(records)
@@ -138,7 +139,9 @@ class OrderedJudge:
         events = self.judge.apply(ordered.records, ordered.positions)
         for event in events:
             if not isinstance(event, Note):
-                slow_path.annotate_violation(event, ordered)
+                index = ordered.positions.searchsorted(event.position)
+                event.log_position = ordered.log_positions.item(index)
+                event.record_flags = ordered.records["flags"].item(index)
         for consume in self.record_consumers:
             consume(ordered)
         is_slow = time.monotonic() - started_at > self._slice_seconds
@@ -151,49 +154,3 @@ class OrderedJudge:
         events = [event for consume in self.message_consumers for event in consume(message)]
         self.judge.advance_position(message.position + count_message_records(message))
         return events
-
-    async def _handle_stop(self, stop: OrderedRecords) -> list[Event]:
-        """`stop` is one NUMBER_GAP or GENERATION."""
-        judge, position = self.judge, int(stop.positions[0])
-        judge.advance_position(position)
-        events: list[Event] = []
-        if stop.records["kind"][0] == RecordKind.NUMBER_GAP:
-            judge.skip_gap(position)
-        else:
-            generation = int(stop.records["address"][0])
-            events += await self._judge_late_outcomes(generation, int(stop.log_positions[0]))
-        judge.advance_position(position + 1)
-        return events
-
-    async def _judge_late_outcomes(self, generation: int, log_position: int) -> list[Event]:
-        judge, late = self.judge, self.stage.take_late_outcomes(generation)
-        is_overwritten = late["kind"] == OVERWRITTEN_KIND
-        if is_overwritten.any():
-            self._retire_versions(get_operations(late[is_overwritten]).get_tuples())
-        if not len(late := late[~is_overwritten]):
-            return []
-        reader = self._create_reader(max(log_position, int(late["log_position"].max())) + 1)
-        self.is_on_slow_path = True
-        result = await slow_path.judge_late_outcomes(judge, reader, late, generation)
-        self.is_on_slow_path = False
-        self.partly_replayed_count += len(late) * reader.has_skipped_pages
-        if reader.has_missed_records:
-            judge.skip_gap(judge.position)
-        self._retire_versions(result.overwritten)
-        has_bytes = (late["content"] < 0) & (late["flags"] & FLAG_HAS_PAYLOAD > 0)
-        for content in np.unique(late["content"][has_bytes]).tolist():
-            judge.admit_judged_bytes(content)
-        for violation in result.violations:
-            violation.position = judge.position
-        return [*filter(judge.admit_violation, result.violations), *result.changes]
-
-    def _retire_versions(self, versions: list[tuple[int, int]]) -> None:
-        """Those that an open read keeps legal are tried again at the next generation."""
-        remaining = []
-        for address, stamp in versions:
-            if not self.judge.retire_stamp(address, stamp):
-                stamps = self.judge.get_block_states(np.array([address])).get_stamps(0)
-                if stamp in stamps and len(stamps) > 1:
-                    remaining.append((address, stamp))
-        if remaining:
-            self.stage.add_overwritten(remaining)

@@ -9,6 +9,7 @@ from msgspec import Struct, msgpack
 
 from stamphunt.judge.ordering import hash_table, ingestion, sorting, stage_state
 from stamphunt.judge.ordering.batch_format import MAX_BATCH_ENTRIES, view_log
+from stamphunt.judge.ordering.corrections import EventCorrections
 from stamphunt.judge.ordering.entries import ENTRY_DTYPE
 from stamphunt.judge.ordering.rows import concatenate_rows, decode_rows, resize_rows, select_rows
 from stamphunt.judge.ordering.sorting import OrderedRecords
@@ -33,7 +34,7 @@ class _StageCheckpoint(Struct, kw_only=True):
     writers: bytes
     operations: bytes
     events: bytes
-    late: bytes
+    corrections: bytes = b""
     blind_interval_histogram: list[int]
 
 
@@ -45,6 +46,7 @@ class OrderingStage:
         self._next_position = log_position
         self._held_records = np.zeros(0, RECORD_DTYPE)  # an incomplete batch or payload
         self._is_after_gap = False
+        self._corrections: EventCorrections | None = None
         self._lacks_outcome_counts = log_position > 0
         self._decoded = np.zeros(MAX_BATCH_ENTRIES, ENTRY_DTYPE)
         self._arrays = StageArrays(
@@ -53,7 +55,7 @@ class OrderingStage:
             writers=hash_table.create_table(np.zeros(0, stage_state.WRITER_DTYPE), 0),
             operations=hash_table.create_table(np.zeros(0, stage_state.OPERATION_DTYPE), 0),
             events=np.zeros(0, stage_state.EVENT_DTYPE),
-            late=np.zeros(0, stage_state.LATE_DTYPE),
+            late=np.zeros(0, stage_state.CORRECTION_DTYPE),
             blind_interval_histogram=create_histogram(),
         )
         self._arrays.totals["watermark"] = log_position
@@ -76,9 +78,10 @@ class OrderingStage:
             writers=hash_table.create_table(writers, len(writers)),
             operations=hash_table.create_table(operations, len(operations)),
             events=decode_rows(saved.events, stage_state.EVENT_DTYPE),
-            late=decode_rows(saved.late, stage_state.LATE_DTYPE),
+            late=decode_rows(saved.corrections, stage_state.CORRECTION_DTYPE),
             blind_interval_histogram=np.array(saved.blind_interval_histogram, np.int64),
         )
+        stage._arrays.totals["late_count"] = len(stage._arrays.late)
         return stage
 
     def encode_checkpoint(self) -> bytes:
@@ -94,14 +97,20 @@ class OrderingStage:
             writers=hash_table.get_rows(arrays.writers).tobytes(),
             operations=hash_table.get_rows(arrays.operations).tobytes(),
             events=arrays.events[: self._get_total("event_count")].tobytes(),
-            late=arrays.late[: self._get_total("late_count")].tobytes(),
+            corrections=arrays.late[: self._get_total("late_count")].tobytes(),
             blind_interval_histogram=arrays.blind_interval_histogram.tolist(),
         )
         return zstandard.compress(msgpack.encode(saved), 1)
 
     @property
-    def has_late_outcomes(self) -> bool:
-        return self._get_total("late_count") > 0
+    def late_outcomes(self) -> RecordArray:
+        """The rows of CORRECTION_DTYPE that `take_late_outcomes` has not returned."""
+        return self._arrays.late[: self._get_total("late_count")]
+
+    @property
+    def watermark(self) -> int:
+        """No record that follows gives an event with a smaller time."""
+        return self._get_total("watermark")
 
     @property
     def pending_count(self) -> int:
@@ -110,7 +119,7 @@ class OrderingStage:
 
     @property
     def late_read_count(self) -> int:
-        """The number of blocks that reads returned and that the judge did not get."""
+        """The number of blocks that reads returned after the watermark had passed them."""
         return self._get_total("late_read_count")
 
     def restore_outcome_counts(self, judged: JudgeCounts) -> None:
@@ -146,6 +155,11 @@ class OrderingStage:
         self._held_records = records.copy()
         if self._get_total("watermark") == watermark:
             return OrderedRecords(records[:0], *np.zeros((2, 0), np.int64))
+        if self._corrections:
+            events = self._arrays.events[: self._get_total("event_count")]
+            events = self._corrections.apply_to_events(events, watermark, self.watermark)
+            self._arrays = self._arrays._replace(events=events)
+            self._arrays.totals["event_count"] = len(events)
         return self._release_events()
 
     def skip_gap(self, resume_position: int) -> None:
@@ -156,28 +170,24 @@ class OrderingStage:
         self.position = max(self.position, resume_position)
 
     def take_late_outcomes(self, position: int) -> RecordArray:
-        """Remove and return the rows of LATE_DTYPE that are due before `position`."""
-        late = self._arrays.late[: self._get_total("late_count")]
+        """Remove and return the rows of CORRECTION_DTYPE that are due before `position`."""
+        late = self.late_outcomes
         is_due = late["due_at"] < position
         due, remaining = late[is_due], late[~is_due]
         late[: len(remaining)] = remaining
         self._arrays.totals["late_count"] = len(remaining)
         return due
 
-    def add_overwritten(self, versions: list[tuple[int, int]]) -> None:
-        """Keep each (address, stamp) for the next `take_late_outcomes`, also in checkpoints."""
-        rows = np.zeros(len(versions), stage_state.LATE_DTYPE)
-        rows["kind"] = stage_state.OVERWRITTEN_KIND
-        rows["address"], rows["operation"] = np.array(versions, np.int64).reshape(-1, 2).T
-        late = concatenate_rows([self._arrays.late[: self._get_total("late_count")], rows])
-        self._arrays = self._arrays._replace(late=late)
-        self._arrays.totals["late_count"] = len(late)
-
-    def add_events(self, events: RecordArray) -> None:
-        """Order rows of EVENT_DTYPE together with those of the log. None may precede `position`."""
-        events = concatenate_rows([self._arrays.events[: self._get_total("event_count")], events])
-        self._arrays = self._arrays._replace(events=events)
-        self._arrays.totals["event_count"] = len(events)
+    def set_corrections(self, corrections: EventCorrections | None) -> None:
+        """Apply them to the events from `watermark` on. A checkpoint does not include them."""
+        self._corrections = corrections
+        if corrections:  # only a writer with a row gets consecutive numbers
+            known = hash_table.get_rows(self._arrays.writers)
+            keys = np.setdiff1d(corrections.writers, known["key"])
+            rows = concatenate_rows([known, np.zeros(len(keys), known.dtype)])
+            rows["key"][len(known) :] = keys
+            self._arrays = self._arrays._replace(writers=hash_table.create_table(rows, len(rows)))
+            self._arrays.totals["writer_count"] = len(rows)
 
     def get_host_watermarks(self) -> dict[int, int]:
         """Return the watermark of each host that the stage waits for."""
@@ -251,7 +261,7 @@ class OrderingStage:
                 arrays.operations, self._get_total("operation_count") + MAX_BATCH_ENTRIES
             ),
             events=resize_rows(arrays.events, self._get_total("event_count"), event_count),
-            late=resize_rows(arrays.late, late_count, late_count + MAX_BATCH_ENTRIES),
+            late=resize_rows(arrays.late, late_count, late_count + 2 * MAX_BATCH_ENTRIES),
         )
 
     def _release_events(self) -> OrderedRecords:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from stamphunt.model.arrays import Int64Array, RecordArray
-from stamphunt.model.records import RECORD_DTYPE, RecordKind
+from stamphunt.model.records import RECORD_DTYPE
 from stamphunt.runtime.jit import subroutine
 
 NEVER = 1 << 61
@@ -40,7 +40,7 @@ HOST_DTYPE = _create_dtype(
     "watermark",
     "spool_id",
     "encoded_at",  # of its newest WATERMARK
-    "synchronized_position",  # the log position of its last watermark that was not late
+    "unused",  # released checkpoints have this column
 )
 # The key is the writer ID. The judge gets the events of each writer with consecutive numbers.
 WRITER_DTYPE = _create_dtype("key", "log_number", "judge_number")
@@ -52,11 +52,9 @@ class OperationState(IntEnum):
     UNREPORTED = 2  # a write that became unknown because its spool or writer has ended
     READING = 3
     DROPPED = 4  # a write of a dropped host; the judge keeps it open, because it may be running
-    READING_AFTER_LATE_CALL = 5  # a read whose result needs a replay; see `mark_open_reads`
 
 
 UNREPORTED_STATES = OperationState.UNREPORTED.value, OperationState.DROPPED.value
-READING_STATES = OperationState.READING.value, OperationState.READING_AFTER_LATE_CALL.value
 
 OPERATION_DTYPE = np.dtype(
     [
@@ -82,18 +80,12 @@ EVENT_DTYPE = np.dtype(
     align=True,
 )
 
-# An outcome whose interval the judge did not get, because the watermark had passed it. A row of
-# OVERWRITTEN_KIND is instead a version, `operation`, that the judge could not retire yet.
-OVERWRITTEN_KIND = 0
-# A row of this kind only requests a replay of its blocks, with the reads that began from `end` on.
-REPLAY_REQUEST_KIND = RecordKind.READ_BEGIN.value
-LATE_DTYPE = np.dtype(
+# An event at its true time, which the judge did not get because the watermark had passed it.
+CORRECTION_DTYPE = np.dtype(
     [
-        *RECORD_DTYPE.descr,
-        ("end", "<i8"),
-        ("due_at", "<i8"),  # it is judged at the first generation after this time
-        ("start_position", "<i8"),  # a log position from before its call
-        ("log_position", "<i8"),
+        *EVENT_DTYPE.descr,
+        ("start_time", "<i8"),  # its outcome changes no earlier event
+        ("due_at", "<i8"),  # nor a later one. It is replayed at a generation after this time.
     ],
     align=True,
 )
@@ -105,7 +97,7 @@ class StageArrays(NamedTuple):
     writers: RecordArray  # a hash table
     operations: RecordArray  # a hash table of those without an outcome
     events: RecordArray  # not released yet, in log order
-    late: RecordArray
+    late: RecordArray  # rows of CORRECTION_DTYPE that are not replayed yet
     blind_interval_histogram: Int64Array
 
 

@@ -146,32 +146,6 @@ def store_block(heap: Words, slots: Words, dirty: Words, block: int, can_retire:
             versions.free_block(heap, block)
 
 
-@kernel
-def retire_stamp(
-    heap_array: Int64Array, slot_array: Int64Array, dirty: Int64Array, slot: int, stamp: int
-) -> bool:
-    """Apply `versions.retire_settled_version` to the block in `slot`."""
-    heap, slots = get_words(heap_array), get_words(slot_array)
-    if not slots[slot + SLOT_FLAGS] & ACTIVE and slots[slot + SLOT_VALUE] != stamp:
-        return False
-    block = activate_block(heap, slots, slot)
-    is_retired = versions.retire_settled_version(heap, block, stamp)
-    store_block(heap, slots, get_words(dirty), block, True)
-    return is_retired
-
-
-@kernel
-def record_read_begin(
-    heap_array: Int64Array, slot_array: Int64Array, dirty: Int64Array, version: int, begin: int
-) -> None:
-    """Raise LAST_BEGIN of `version` to `begin`. No other version expires."""
-    heap, slots = get_words(heap_array), get_words(slot_array)
-    block = heap[version + h.BLOCK]
-    if begin > heap[version + h.LAST_BEGIN]:
-        heap[version + h.LAST_BEGIN], heap[block + h.IS_DIRTY] = begin, 1
-        store_block(heap, slots, get_words(dirty), block, False)
-
-
 @concurrent_kernel
 def add_addresses(
     slot_array: Int64Array, addresses: Int64Array, found_slots: Int64Array, missing: Int64Array

@@ -60,13 +60,6 @@ class Classifier:
         position = self._state.heap.item(h.NOW)
         return self._state.outcomes.add_finding(address, kind, content, position, interval)
 
-    def admit_judged_bytes(self, content: int) -> None:
-        """The bytes of `content` were judged elsewhere, so no read of it lacks them."""
-        outcomes = self._state.outcomes
-        if not outcomes.has_judged_bytes(content):
-            self.assumed_mix_count -= outcomes.add_missing_bytes(content, 0)
-            outcomes.add_judged_bytes(content)
-
     def admit_missing_bytes(self, content: int, read_count: int) -> None:
         """Count reads of a possible mix that lacked its bytes, unless another read had them."""
         outcomes = self._state.outcomes

@@ -107,13 +107,6 @@ class JudgeState:
         cache.unload_addresses(heap, self.slots, missing)
         return reads
 
-    def is_acknowledged(self, address: int, stamp: int) -> bool:
-        """`stamp` is one of several legal contents of the block."""
-        missing = self.load_blocks(np.array([address]), np.empty(1, np.int64))
-        flags: int = self.heap.item(h.look_up_node(self.heap, stamp, address) + h.FLAGS)
-        cache.unload_addresses(self.heap, self.slots, missing)
-        return flags & h.OUTCOME_MASK == h.ACKNOWLEDGED
-
     def reserve_nodes(self, record_count: int, block_count: int) -> None:
         """Grow the heap, so that applying that many records and blocks cannot overflow it."""
         node_count = int(self.heap[h.NODE_COUNT]) + block_count // 4

@@ -319,24 +319,6 @@ def retire_versions(heap: Words, block: int) -> None:
         _remove_ordered(heap, version)
 
 
-@subroutine
-def retire_settled_version(heap: Words, block: int, stamp: int) -> bool:
-    """Return False, with no change, if it can land, is the only one, or a read is open."""
-    version = h.find_node(heap, stamp, heap[block + h.ADDRESS])
-    if (
-        not version
-        or heap[version + h.FLAGS] & h.RETIRED
-        or can_land(heap[version + h.FLAGS])
-        or heap[block + h.VERSION_COUNT] == 1
-        or heap[block + h.READ_LIST + h.NEXT] != block + h.READ_LIST
-    ):
-        return False
-    mark_changed(heap, block)
-    retire_version(heap, block, version)
-    dispose_if_unused(heap, version)
-    return True
-
-
 @kernel
 def mark_partly_observed(heap_array: Int64Array, block: int, version: int) -> None:
     heap = get_words(heap_array)

@@ -233,10 +233,9 @@ async def test_stale_read_that_is_open_at_a_late_acknowledgement_is_reported(
     await judge.apply_records()
     assert list_violations(judge) == [(FindingKind.LOST_WRITE, 0, old_stamps[0])]
     assert judge.ordered.counts.reads_judged == 3
-    assert not judge.ordered.stage.has_late_outcomes
+    assert not len(judge.ordered.stage.late_outcomes)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the read is not open at the return")
 async def test_read_between_a_late_acknowledgement_and_its_replay_is_judged(tmp_path):
     log = ScriptedLog()
     dropped, other = log.hosts
@@ -253,7 +252,6 @@ async def test_read_between_a_late_acknowledgement_and_its_replay_is_judged(tmp_
     assert list_violations(judge) == [(FindingKind.LOST_WRITE, 0, overwritten)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two judges' kinds differ")
 async def test_read_that_both_judges_reject_is_one_violation(tmp_path):
     log, [old_stamp] = create_log_with_old_writes([0])
     dropped, other = log.hosts
