@@ -51,7 +51,7 @@ class ShortReadClient:
 
 
 async def list_violation_kinds(harness, directory):
-    """A reply that took longer than a scan of the spool is judged by the slow path."""
+    """A reply that took longer than a scan of the spool is judged by a replay."""
     kinds = []
     for shard in range(harness.spec.layout.shard_count):
         generation = make_control_record(RecordKind.GENERATION, POSITION_LIMIT // 2)

@@ -60,7 +60,8 @@ class ShardJudge:
         self.snapshots = snapshots
         self._events = events
         self._create_reader = create_reader
-        self.ordered, self.heal = snapshots.open_rules(checkpoint and checkpoint.get_snapshot())
+        snapshot = checkpoint.get_snapshot() if checkpoint else None
+        self.ordered, self.heal = snapshots.open_rules(snapshot)
         self.replay_lock = asyncio.Lock()  # a replay adds files to the store
         self.is_in_replay = False
         self.expired_write_count = 0  # of blocks whose late outcomes were too old; callers reset it

@@ -15,7 +15,7 @@ from tests.support.ordering_logs import LAYOUT, LogJudge, ScriptedLog
 
 
 def create_log_with_old_writes(addresses):
-    """Return a log whose writes of `addresses` precede every replay window, and their stamps."""
+    """Return a log with writes of `addresses` long before its end, and their stamps."""
     log = ScriptedLog()
     stamps = [log.hosts[1].add_write(address, 0.01, 0.02) for address in addresses]
     log.ship_records(0.025)
@@ -111,10 +111,10 @@ async def test_write_of_a_dropped_host_is_open_until_its_process_has_ended(tmp_p
     assert ordered.stage.get_status().operations_without_outcome == 2
 
 
-async def test_overwritten_version_is_retired_after_an_open_read_has_ended(tmp_path):
+async def test_overwritten_version_is_retired_although_a_read_is_open(tmp_path):
     log = ScriptedLog()
     dropped, other = log.hosts
-    overwritten = dropped.add_write(0, 0.1, 0.11)
+    dropped.add_write(0, 0.1, 0.11)
     last = other.add_write(0, 0.2, 0.21)
     drop_first_host(log)
     read = other.add_record(RecordKind.READ_BEGIN, 0, other.create_operation(), 11.3)
@@ -126,7 +126,7 @@ async def test_overwritten_version_is_retired_after_an_open_read_has_ended(tmp_p
     other.add_record(RecordKind.READ_RESULT, 0, read, 11.3, 12.8, content=last)
     judge = LogJudge(log.finish_log(13), tmp_path)
     await judge.apply_records(record_count)
-    assert judge.get_legal_stamps(0) == [overwritten, last]
+    assert judge.get_legal_stamps(0) == [last]
     judge.restore_checkpoint()
     assert await judge.apply_records() == []
     assert judge.get_legal_stamps(0) == [last]
@@ -142,9 +142,9 @@ async def test_abandoned_reads_leave_the_stage_and_are_still_judged(tmp_path):
     log.ship_records(0.25, 1000, 1000.25)
     operations = (await apply_appends(log, tmp_path / "early")).ordered.stage._arrays.operations
     assert len(hash_table.get_rows(operations)) == 300
-    log.ship_records(3700, 3700.25)
-    reader.add_record(RecordKind.READ_LATE, 0, reads[0], 0.1, 3701, content=0)
-    judge = await judge_log(log, 3702, tmp_path / "late")
+    log.ship_records(3000, 3000.25)
+    reader.add_record(RecordKind.READ_LATE, 0, reads[0], 0.1, 3001, content=0)
+    judge = await judge_log(log, 3002, tmp_path / "late")
     assert len(hash_table.get_rows(judge.ordered.stage._arrays.operations)) == 0
     assert list_violations(judge) == [(FindingKind.LOST_WRITE, 0, 0)]
 
@@ -181,7 +181,7 @@ async def test_bytes_of_a_late_read_count_for_other_reads_of_the_mix(
     assert (judge.violations, judge.ordered.counts.reads_assumed_mixed) == ([], expected_count)
 
 
-@pytest.mark.parametrize(("other_begin", "expected_count"), [(None, 1), (0.2, 0), (12.2, 1)])
+@pytest.mark.parametrize(("other_begin", "expected_count"), [(None, 1), (0.2, 1), (12.2, 1)])
 async def test_late_read_without_its_bytes_is_counted(tmp_path, other_begin, expected_count):
     """The other host reads the same mix at `other_begin`, and journals its bytes."""
     log, [old_stamp] = create_log_with_old_writes([0])

@@ -1,4 +1,4 @@
-"""The slow path gives all its violations one position, however many bytes they have."""
+"""A replay gives all its violations one position, however many bytes they have."""
 
 import asyncio
 

@@ -32,7 +32,7 @@ def record_messages(judge, received):
         received.append((message.decode_value(str), judge.get_legal_stamps(5), *message[2:]))
         return []
 
-    judge.ordered.message_consumers.append(consume_message)
+    judge.ordered.message_consumers = [consume_message]
 
 
 @pytest.mark.parametrize("chunk_length", [1, 7, 100])

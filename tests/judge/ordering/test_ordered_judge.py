@@ -28,7 +28,7 @@ def list_violations(judge):
 
 
 def add_other_load(log, host, seconds, write_count=30_000):
-    """Fill more pages of the log than the slow path reads before a late call."""
+    """Fill many pages of the log with writes of other blocks."""
     for index in range(write_count):
         stamp = host.add_record(RecordKind.WRITE_INTENT, 1000 + index, host.create_operation())
         host.add_write(1000 + index, seconds, seconds + 0.001, stamp)
