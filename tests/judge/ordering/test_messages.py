@@ -100,6 +100,7 @@ async def test_message_does_not_make_a_read_concurrent_with_the_previous_write(t
     log.hosts[0].add_read(5, old if is_stale else new, 0.300001, 0.4)
     log.appends.append(encode_message(MessageType.FAULT_UPDATE, "read", get_reference_time(0.3)))
     judge = LogJudge(log.finish_log(1.0), tmp_path)
+    record_messages(judge, [])
     await judge.apply_records()
     assert [item.kind for item in judge.violations] == [FindingKind.LOST_WRITE] * is_stale
 
@@ -111,6 +112,7 @@ async def test_message_does_not_make_two_writes_of_one_host_concurrent(tmp_path)
     log.hosts[0].add_read(5, old, 0.5, 0.6)
     log.appends.append(encode_message(MessageType.FAULT_UPDATE, "read", get_reference_time(0.3)))
     judge = LogJudge(log.finish_log(1.0), tmp_path)
+    record_messages(judge, [])
     await judge.apply_records()
     assert [item.kind for item in judge.violations] == [FindingKind.LOST_WRITE]
 
