@@ -5,6 +5,7 @@ had been in time. When it happens and what it reports depend only on the log.
 """
 
 import asyncio
+import logging
 from collections.abc import AsyncIterator, Callable, Hashable, Iterable
 from itertools import chain
 
@@ -29,6 +30,8 @@ from stamphunt.model.content import PREFILL_WRITER, make_stamp
 from stamphunt.model.findings import FILE_KINDS
 from stamphunt.model.layout import FILE_SHIFT
 from stamphunt.model.records import FLAG_HAS_PAYLOAD, RecordKind
+
+logger = logging.getLogger(__name__)
 
 MAX_REPLAY_NANOSECONDS = 3600 * 10**9
 # Under load, the next replay waits for a quarter of the time that the last one covered, plus this.
@@ -140,6 +143,7 @@ class ShardJudge:
         await reader.wait_for_files()
         snapshot = self.snapshots.discard_after(start_time)
         replay, heal = await asyncio.to_thread(self.snapshots.open_rules, snapshot)
+        logger.info("replaying from log_position=%d for late outcomes", replay.stage.log_position)
         needed = select_rows(rows, rows["due_at"] >= replay.stage.watermark)
         replay.stage.set_corrections(await _load_corrections(reader, needed))
         found = await self._catch_up(replay, heal, reader, reader.end_position - len(records))
