@@ -28,6 +28,8 @@ The heal rule never learned the true time of a late write.
 - **Corrections are applied by time window, when the stage releases events.** A snapshot then holds none of them, and
   ties are broken in the same way whatever the chunks. They stay in the checkpoint, because a later replay may start before them.
 - **The replay starts at a generation, and its pause is in reference time.** A timer would make `check` differ.
+- **The age limit is 2^25 records, not an hour.** The first version used an hour of reference time. Two of the 40 seeds of
+  `test_a_correct_store_gets_no_finding` then left a read unjudged: each failover of the reference clock skips 300 to 600 s. Records also are what a replay costs.
 - **A late write's block is marked as changed at the replay.** Otherwise its changed position moves into the past, and
   `coordinator/late_outcomes.py` would not audit it again. That file stays: the judge cannot read replicas.
   The cost: the heal rule takes the mark for a change, so an open obligation of that block starts again, as it did at the outcome's arrival.
@@ -55,6 +57,5 @@ index segments that a merge has replaced.
 | The three expected failures | Pass, with the same assertions | |
 | `test_overwritten_version_is_retired_after_an_open_read_has_ended` | Expects the version to be illegal at once | It described a limit of `retire_stamp`. Stricter now |
 | `test_late_read_without_its_bytes_is_counted[0.2]` | Expects 1 unchecked read, not 0 | A read without bytes precedes the one with them. The judge counts that when both are in time. Stricter now |
-| `test_abandoned_reads_leave_the_stage_and_are_still_judged` | The reply comes after 3,000 s, not 3,700 s | The limit is an hour. `test_read_beyond_the_age_limit_is_counted_and_its_bytes_are_judged` has both sides. This is less detection than before |
 | `test_a_replay_with_a_part_of_the_log_is_counted` | Replaced by the two tests of the age limit | The page limit is gone |
 | `test_stamp_is_retired_on_request_only_in_a_settled_block` | Deleted with `retire_stamp` | |

@@ -33,7 +33,10 @@ from stamphunt.model.records import FLAG_HAS_PAYLOAD, RecordKind
 
 logger = logging.getLogger(__name__)
 
-MAX_REPLAY_NANOSECONDS = 3600 * 10**9
+# The age limit of a late outcome: about an hour of one shard at full scale. It is no duration,
+# because each failover of the reference clock skips minutes.
+MAX_REPLAY_RECORDS = 1 << 25
+_AGE_STEP_COUNT = 32
 # Under load, the next replay waits for a quarter of the time that the last one covered, plus this.
 _MIN_PAUSE_NANOSECONDS = 10 * 10**9
 _CHUNK_RECORDS = 1 << 16
@@ -43,6 +46,9 @@ _NO_WRITE = make_stamp(PREFILL_WRITER, 0)  # its cancellation only marks blocks 
 
 class _ReplayState(Struct):
     count: int = 0
+    # The log position and time of the first generation in each step of the age limit.
+    generations: list[tuple[int, int]] = []
+    min_start_time: int = 0  # of a replay: the time of a generation beyond the age limit
     next_time: int = 0  # the first generation that may start a replay under load
     read_count: int = 0  # of blocks, as `OrderedJudge.replayed_read_count`
     corrections: bytes = b""  # rows of CORRECTION_DTYPE that a later replay must apply again
@@ -82,12 +88,13 @@ class ShardJudge:
 
     def encode_replay_state(self) -> bytes | None:
         """Return the content of a checkpoint's `replay_file`, if it needs one."""
-        return zstandard.compress(msgpack.encode(self._state), 1) if self._state.count else None
+        if self._state == _ReplayState():
+            return None
+        return zstandard.compress(msgpack.encode(self._state), 1)
 
     def discard_expired_state(self) -> None:
         """Drop the snapshots and corrections that no replay can need. Call it between chunks."""
-        stage = self.ordered.stage
-        oldest = self.snapshots.discard_before(stage.position - MAX_REPLAY_NANOSECONDS)
+        oldest = self.snapshots.discard_before(self._state.min_start_time)
         rows = decode_rows(self._state.corrections, CORRECTION_DTYPE)
         self._state.corrections = select_rows(rows, rows["due_at"] >= oldest).tobytes()
 
@@ -97,6 +104,7 @@ class ShardJudge:
         remaining = await live.order_records(records)
         while True:
             end = self._find_replay_index(remaining)
+            self._advance_age_limit(remaining.select_range(0, end + 1))
             for events in live.apply_ordered(remaining.select_range(0, end)):
                 self._append_events(events)
                 yield events
@@ -111,6 +119,15 @@ class ShardJudge:
             self._append_events(events)
             yield events
         live.advance_position()
+
+    def _advance_age_limit(self, ordered: OrderedRecords) -> None:
+        state, step = self._state, MAX_REPLAY_RECORDS // _AGE_STEP_COUNT
+        for index in np.flatnonzero(ordered.records["kind"] == RecordKind.GENERATION.value):
+            log_position, generations = ordered.log_positions.item(index), state.generations
+            if log_position // step > (generations[-1][0] // step if generations else 0):
+                generations.append((log_position, ordered.records["address"].item(index)))
+            while generations and generations[0][0] < log_position - MAX_REPLAY_RECORDS:
+                state.min_start_time = max(state.min_start_time, generations.pop(0)[1])
 
     def _find_replay_index(self, ordered: OrderedRecords) -> int:
         """Return the index of the first generation that starts a replay, or the length."""
@@ -132,7 +149,7 @@ class ShardJudge:
         live, state = self.ordered, self._state
         time = unjudged.records["address"].item(0)
         position = max(unjudged.positions.item(0), live.judge.position)
-        rows = self._prepare_corrections(live.stage.take_late_outcomes(time), time, position)
+        rows = self._prepare_corrections(live.stage.take_late_outcomes(time), time)
         if not len(rows):
             return [], unjudged
         state.count += 1
@@ -190,13 +207,13 @@ class ShardJudge:
             await self.snapshots.retain_state(replay, heal, _SNAPSHOT_RECORDS)
         return events
 
-    def _prepare_corrections(self, late: RecordArray, time: int, position: int) -> RecordArray:
+    def _prepare_corrections(self, late: RecordArray, time: int) -> RecordArray:
         """Return the corrections of the replay at the generation `time`.
 
         The audit looks for blocks whose legal contents have changed since its last generation, so
         the blocks of late writes are marked. Of an expired read, only invalid bytes are judged.
         """
-        is_expired = late["start_time"] < position - MAX_REPLAY_NANOSECONDS
+        is_expired = late["start_time"] < self._state.min_start_time
         is_result = late["kind"] == RecordKind.READ_RESULT.value
         is_write = ~is_result & (late["kind"] != RecordKind.READ_BEGIN.value)
         is_write_end = is_write & (late["sort_key"] & 1 == 1)

@@ -142,9 +142,9 @@ async def test_abandoned_reads_leave_the_stage_and_are_still_judged(tmp_path):
     log.ship_records(0.25, 1000, 1000.25)
     operations = (await apply_appends(log, tmp_path / "early")).ordered.stage._arrays.operations
     assert len(hash_table.get_rows(operations)) == 300
-    log.ship_records(3000, 3000.25)
-    reader.add_record(RecordKind.READ_LATE, 0, reads[0], 0.1, 3001, content=0)
-    judge = await judge_log(log, 3002, tmp_path / "late")
+    log.ship_records(3700, 3700.25)
+    reader.add_record(RecordKind.READ_LATE, 0, reads[0], 0.1, 3701, content=0)
+    judge = await judge_log(log, 3702, tmp_path / "late")
     assert len(hash_table.get_rows(judge.ordered.stage._arrays.operations)) == 0
     assert list_violations(judge) == [(FindingKind.LOST_WRITE, 0, 0)]
 

@@ -27,8 +27,11 @@ from tests.support.ordering_logs import LAYOUT, LogJudge, ScriptedLog, get_refer
 from tests.support.ordering_simulation import BLOCK_COUNT, OrderingSimulation
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_results_do_not_depend_on_the_snapshots(tmp_path, monkeypatch, seed):
+@pytest.mark.parametrize(
+    ("seed", "max_records"), [(0, 1 << 25), (1, 1 << 25), (2, 4096), (3, 4096)]
+)
+def test_results_do_not_depend_on_the_snapshots(tmp_path, monkeypatch, seed, max_records):
+    monkeypatch.setattr(shard_judge, "MAX_REPLAY_RECORDS", max_records)
     simulation = OrderingSimulation(seed, tmp_path, stale_seconds=0.005)
     whole = LogJudge(simulation.log, tmp_path / "whole", ["linearizable", "regular"][seed % 2])
     asyncio.run(whole.apply_records())
@@ -44,22 +47,29 @@ def test_results_do_not_depend_on_the_snapshots(tmp_path, monkeypatch, seed):
         assert chunked.get_legal_stamps(address) == whole.get_legal_stamps(address)
 
 
-@pytest.mark.parametrize(("seconds", "is_expired"), [(3500, False), (3700, True)])
+def add_generations(log, hosts, start_seconds):
+    for seconds in range(start_seconds, start_seconds + 50):
+        log.add_control(RecordKind.GENERATION, seconds)
+        for host in hosts:
+            host.ship_records(seconds + 0.5)
+
+
+@pytest.mark.parametrize(("max_records", "is_expired"), [(256, False), (64, True)])
 async def test_read_beyond_the_age_limit_is_counted_and_its_bytes_are_judged(
-    tmp_path, seconds, is_expired
+    tmp_path, monkeypatch, max_records, is_expired
 ):
+    monkeypatch.setattr(shard_judge, "MAX_REPLAY_RECORDS", max_records)
     log = ScriptedLog()
     writer, reader = log.hosts
     writer.add_write(0, 0.01, 0.02, count=2)
     reads = [reader.create_operation() for _ in range(2)]
     for address, read in enumerate(reads):
         reader.add_record(RecordKind.READ_ABANDONED, address, read, 0.1, 0.2)
-    log.ship_records(0.25, seconds - 1, seconds - 0.5)
-    reader.add_record(RecordKind.READ_LATE, 0, reads[0], 0.1, seconds, content=ZEROS)
-    reader.add_record(
-        RecordKind.READ_LATE, 1, reads[1], 0.1, seconds, data=b"x" * LAYOUT.block_size
-    )
-    judge = await judge_log(log, seconds + 1, tmp_path)
+    log.ship_records(0.25)
+    add_generations(log, log.hosts, 40)
+    reader.add_record(RecordKind.READ_LATE, 0, reads[0], 0.1, 100, content=ZEROS)
+    reader.add_record(RecordKind.READ_LATE, 1, reads[1], 0.1, 100, data=b"x" * LAYOUT.block_size)
+    judge = await judge_log(log, 101, tmp_path)
     expected = [FindingKind.LOST_WRITE] * (not is_expired) + [FindingKind.CORRUPT_BLOCK]
     assert [item.kind for item in judge.violations] == expected
     account = compute_block_accounting([get_status(judge)], (), True).reads
@@ -67,11 +77,13 @@ async def test_read_beyond_the_age_limit_is_counted_and_its_bytes_are_judged(
     assert account.unchecked.get(UncheckedReason.REPLAY_LIMIT, 0) == 2 * is_expired
 
 
-async def test_write_beyond_the_age_limit_is_counted(tmp_path):
+async def test_write_beyond_the_age_limit_is_counted(tmp_path, monkeypatch):
+    monkeypatch.setattr(shard_judge, "MAX_REPLAY_RECORDS", 64)
     log = ScriptedLog()
     stamp = log.hosts[0].add_write(0, 0.1, 0.11, count=3)
     drop_first_host(log)
-    judge = await judge_log(log, 3700, tmp_path)
+    add_generations(log, log.hosts[1:], 12)
+    judge = await judge_log(log, 70, tmp_path)
     assert (judge.shard_judge.expired_write_count, judge.get_legal_stamps(0)) == (3, [stamp])
 
 
