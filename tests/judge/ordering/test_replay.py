@@ -30,6 +30,7 @@ from tests.support.ordering_simulation import BLOCK_COUNT, OrderingSimulation
 @pytest.mark.parametrize(
     ("seed", "max_records"), [(0, 1 << 25), (1, 1 << 25), (2, 4096), (3, 4096)]
 )
+@pytest.mark.slow
 def test_results_do_not_depend_on_the_snapshots(tmp_path, monkeypatch, seed, max_records):
     monkeypatch.setattr(shard_judge, "MAX_REPLAY_RECORDS", max_records)
     simulation = OrderingSimulation(seed, tmp_path, stale_seconds=0.005)
