@@ -1,8 +1,11 @@
 """Encoders against real journal and judge processes."""
 
 import asyncio
+import contextlib
+import re
 import signal
 
+import numpy as np
 import pytest
 from msgspec import json
 
@@ -12,13 +15,17 @@ from stamphunt.clock.machine import (
     ClockSimulation,
     read_raw_time,
 )
+from stamphunt.journal.blobs import BlobStore
 from stamphunt.judge import protocol
+from stamphunt.judge.checkpoints import CheckpointLostError, CheckpointReplicator
+from stamphunt.judge.content_store import ContentStore
 from stamphunt.judge.ordering.encoder import BatchEncoder
+from stamphunt.judge.snapshots import MIN_SNAPSHOT_RECORDS
 from stamphunt.model.content import make_stamp
 from stamphunt.model.histogram import get_percentile_ms
 from stamphunt.model.records import RecordKind
 from tests.support.archives import save_history
-from tests.support.history_cluster import HistoryCluster
+from tests.support.history_cluster import WINDOW_WRITES, HistoryCluster, generate_load
 from tests.support.nodes import create_context, wait_until
 from tests.support.ordering_logs import RecordBuffer
 
@@ -118,3 +125,38 @@ async def test_the_order_holds_through_failovers_of_the_reference_clock(tmp_path
         await wait_until(
             lambda: any("in epoch 4" in cluster.read_judge_log(node) for node in cluster.indexes)
         )
+
+
+@pytest.mark.slow
+async def test_successor_replays_from_a_snapshot_that_another_judge_published(tmp_path):
+    async with HistoryCluster(tmp_path) as cluster:
+        cluster.kill_judges(1, 2)  # so that they have no state of their own
+        history, late, other = cluster.history, Host(cluster, 0), Host(cluster, 1)
+        addresses = np.tile(np.arange(2, 2 + WINDOW_WRITES), MIN_SNAPSHOT_RECORDS // 1000 + 1)
+        for records in np.array_split(generate_load(addresses, 0), 32):
+            await cluster.journal.append(0, records)
+        (directory := tmp_path / "manifests").mkdir()
+        replicator = CheckpointReplicator(
+            cluster.context, BlobStore(cluster.context), 0, ContentStore(directory)
+        )
+
+        async def has_published_snapshot():
+            await history.wait_for_judges()  # only a longer log gets a new checkpoint
+            publication = await replicator.get_publication()
+            with contextlib.suppress(CheckpointLostError, protocol.JudgeUnavailableError):
+                await replicator.fetch_manifest(publication)
+            return bool(publication.checkpoint and publication.checkpoint.earlier_snapshots)
+
+        await wait_until(has_published_snapshot)
+        await late.write_block(1)
+        await late.ship_records(is_last=True)
+        late.read_zeros(1)
+        await other.ship_records(is_last=True)
+        assert await list_violating_addresses(history) == []
+        cluster.kill_judges(0)
+        cluster.start_judges(1)
+        await wait_until(cluster.are_judges_listening)
+        await late.ship_records(is_last=True)
+        assert await list_violating_addresses(history) == [1]
+    positions = re.findall(r"replaying from log_position=(\d+)", cluster.read_judge_log(1))
+    assert min(map(int, positions)) >= MIN_SNAPSHOT_RECORDS
