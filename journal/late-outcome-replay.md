@@ -37,6 +37,22 @@ The heal rule never learned the true time of a late write.
 - **The replay blocks its shard.** Running it beside the live judge needs a point of exchange that depends only on the log, and two judges' CPU. Not built.
   A replay of many minutes at full rate therefore shows as judge lag.
 
+## Effect on the heal rule
+
+Two simulated runs of a correct store, with 20 s of load and one relay paused for 14 s. The second also kills a server.
+The control has the replay disabled. `check` gave the same accounts as the run in all four.
+
+| Sampled writes: met, unobserved | With the replay | Without |
+|---|---|---|
+| No fault of the store | 753, 5 | 637, 148 |
+| A killed server | 805, 13 | 686, 155 |
+
+## Not done
+
+Under `linearizable`, the read-back is still a third judge: an unknown write that only it returns, and that is then reverted, passes.
+Journaling its reply as a read without times would be unsound, because that places the read at the append, after any write in between.
+It needs the interval of its two generations, which a correction can carry.
+
 ## Cost
 
 CPU seconds from the host's return to the end of the log, with a replay from position 0, three runs each, on a busy machine.
