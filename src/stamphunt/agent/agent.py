@@ -22,6 +22,7 @@ from stamphunt.model.process_names import format_name
 from stamphunt.model.run import METADATA_PROCESS
 from stamphunt.model.sides import Node
 from stamphunt.runtime.context import NodeContext, start_listening
+from stamphunt.runtime.election import admit_stored_term
 from stamphunt.targets.registry import list_store_services, load_adapter
 
 _INJECTION_CHUNK_BYTES = 16 << 20
@@ -67,6 +68,7 @@ async def serve_machine(
         await executor.start()
         if context.index:  # on machine 0, the coordinator's first change checks it, with a timeout
             await rollback_monitor.check_store()
+            await admit_stored_term(context)
         start_listening(context)
         has_servers = any(item.is_service and item.role == "server" for item in processes.values())
         if context.index in context.spec.list_store_machines():

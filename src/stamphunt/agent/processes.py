@@ -6,6 +6,7 @@ from typing import NamedTuple
 from stamphunt.model.process_names import format_name
 from stamphunt.model.roles import Role
 from stamphunt.model.run import RunSpec
+from stamphunt.runtime.terms import count_candidates, get_candidate_machine
 from stamphunt.targets.registry import list_store_services
 
 _CHECKER_KINDS: dict[Role, tuple[str, ...]] = {
@@ -33,7 +34,7 @@ class Process(NamedTuple):
 
 
 def list_processes(spec: RunSpec) -> Iterator[Process]:
-    """Yield every process but the agents and the metadata store, in start order."""
+    """Yield every process but the agents, the standbys and the metadata store, in start order."""
     services = list_store_services(spec.scenario)
     for role, kinds in _CHECKER_KINDS.items():
         for index in range(spec.get_node_count(role)):
@@ -49,5 +50,12 @@ def list_processes(spec: RunSpec) -> Iterator[Process]:
         yield Process("client", index, "client", index % workload.host_count)
 
 
+def list_standbys(spec: RunSpec) -> list[Process]:
+    indexes = range(1, count_candidates(spec))
+    return [Process("coordinator", index, "coordinator", 0) for index in indexes]
+
+
 def get_machine_index(spec: RunSpec, process: Process) -> int:
+    if process.kind == "coordinator":
+        return get_candidate_machine(spec, process.number)
     return spec.machine_indexes[process.role][process.node_index]

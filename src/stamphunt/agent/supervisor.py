@@ -28,6 +28,7 @@ from stamphunt.model.output_files import (
     get_log_path,
 )
 from stamphunt.model.roles import Role
+from stamphunt.model.run import COORDINATOR
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.writer_ids import reserve_incarnations
 from stamphunt.transport.task_set import TaskSet
@@ -225,7 +226,7 @@ class Supervisor:
         _notify_waiters(child)
 
     def _restart_child(self, child: _Child, crash_exit_code: int | None) -> None:
-        is_coordinator = child.process.kind == "coordinator"
+        is_coordinator = child.process.name == COORDINATOR  # a standby ends a run itself
         if is_coordinator and crash_exit_code == 0:
             child.should_run = False
             self._finish_run(None)

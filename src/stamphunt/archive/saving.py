@@ -23,7 +23,8 @@ _SHARDS_PER_NODE = 4  # that are saved at the same time
 class HistorySaver:
     def __init__(self, context: NodeContext, history: HistoryClient, directory: Path) -> None:
         self._network = context.network
-        self._spec = context.spec
+        # A standby's directory is no output directory.
+        self._must_copy = context.spec.scenario.checker.copy_history and not context.index
         self._history = history
         self._directory = directory
         self._node_count = context.spec.get_node_count("checker")
@@ -64,7 +65,7 @@ class HistorySaver:
             self._saved_bytes[name], archive = progress.byte_count, progress.archive
         saved = SavedShard(self._directory, shard)
         is_remote = archive.directory != os.fsencode(saved.directory)
-        if is_remote and self._spec.scenario.checker.copy_history:
+        if is_remote and self._must_copy:
             try:
                 await self._copy_shard(name, archive, saved)
             except OSError as error:
@@ -81,7 +82,7 @@ class HistorySaver:
                     while data := await self._network.call(
                         name,
                         READ_SAVED_FILE,
-                        (saved.shard, index, stream.tell()),
+                        (saved.shard, archive.position, index, stream.tell()),
                         _CALL_TIMEOUT_SECONDS,
                     ):
                         await asyncio.to_thread(stream.write, data)

@@ -25,6 +25,7 @@ class ShardArchive(Struct):
     directory: bytes  # on the history node
     file_names: list[str]  # relative to `directory`
     is_complete: bool  # no record is lost, judged or not
+    position: int  # up to which it was saved
 
 
 class ArchiveProgress(Struct):
@@ -36,9 +37,9 @@ class ArchiveProgress(Struct):
 SAVE_SHARD: Method[tuple[int, int], ArchiveProgress] = Method(
     "archive.save_shard", tuple[int, int], ArchiveProgress
 )
-# (shard, index into `file_names`, offset). An empty reply is the end of the file.
-READ_SAVED_FILE: Method[tuple[int, int, int], bytes] = Method(
-    "archive.read_file", tuple[int, int, int], bytes
+# (shard, `position`, index into `file_names`, offset). An empty reply is the end of the file.
+READ_SAVED_FILE: Method[tuple[int, int, int, int], bytes] = Method(
+    "archive.read_file", tuple[int, int, int, int], bytes
 )
 
 
@@ -82,14 +83,14 @@ class ArchiveService:
         finally:
             journal.close()
         names = [str(path.relative_to(saved.directory)) for path in _list_files(saved.directory)]
-        return ShardArchive(os.fsencode(saved.directory), names, is_complete)
+        return ShardArchive(os.fsencode(saved.directory), names, is_complete, position)
 
     def _add_bytes(self, byte_count: int) -> None:
         self._byte_count += byte_count
 
-    async def _read_file(self, shard: int, file_index: int, offset: int) -> bytes:
-        if shard not in self._tasks:
-            raise RemoteError(f"this process has not saved shard {shard}")
+    async def _read_file(self, shard: int, position: int, file_index: int, offset: int) -> bytes:
+        if self._positions.get(shard) != position:  # another machine may copy it too
+            raise RemoteError(f"this process has not saved shard {shard} up to {position=}")
         archive = await self._tasks[shard]
 
         def read_part() -> bytes:

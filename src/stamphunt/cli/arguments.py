@@ -111,6 +111,15 @@ def _add_machine_options(parser: argparse.ArgumentParser) -> None:
     _add_host_config(parser)
 
 
+def _add_output_directory(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--output-directory",
+        type=Path,
+        metavar="DIR",
+        help="a new or empty directory (default: a new one in ./stamphunt-runs/)",
+    )
+
+
 def _add_scenario_options(parser: argparse.ArgumentParser, default_scenario: str) -> None:
     parser.add_argument(
         "scenario",
@@ -118,12 +127,7 @@ def _add_scenario_options(parser: argparse.ArgumentParser, default_scenario: str
         metavar="SCENARIO",
         help=f"{_SCENARIO_HELP} (default: {default_scenario})",
     )
-    parser.add_argument(
-        "--output-directory",
-        type=Path,
-        metavar="DIR",
-        help="a new or empty directory (default: a new one in ./stamphunt-runs/)",
-    )
+    _add_output_directory(parser)
     parser.add_argument(
         "--bug",
         action="append",
@@ -167,10 +171,23 @@ def _add_run_commands(commands: _Commands) -> None:
         help="verify the files of this finished run, then go on writing to them",
     )
 
+    run.add_argument(
+        "--detach", action="store_true", help="exit once the run has begun on its cluster"
+    )
+
+    attach = commands.add(
+        "attach", "runs:follow_run", "follow a cluster's latest run, and write its reports"
+    )
+    attach.add_argument("cluster", type=Path, metavar="CLUSTER", help="the cluster file")
+    _add_output_directory(attach)
+    attach.set_defaults(resume=False)
+
     finish = commands.add(
         "finish", "runs:end_run", "end the load of a running or stopped run, and print its verdict"
     )
-    finish.add_argument("directory", type=Path, metavar="DIR", help=_RUN_OR_CAMPAIGN_HELP)
+    finish.add_argument(
+        "directory", type=Path, metavar="DIR", help=f"a campaign's or {_LOCATION_HELP}"
+    )
     _add_machine_options(finish)
 
     update = commands.add(

@@ -1,4 +1,4 @@
-"""`stamphunt run`, `finish`, `verify` and `clean`."""
+"""`stamphunt run`, `attach`, `finish`, `verify` and `clean`."""
 
 import contextlib
 import gc
@@ -12,13 +12,21 @@ from pathlib import Path
 
 from msgspec import Struct, field
 
+from stamphunt.cli.detachment import detach_process
 from stamphunt.cli.output import print_json, print_lines, print_message
 from stamphunt.cli.output_directory import select_output_directory
 from stamphunt.cli.progress import show_progress
 from stamphunt.cli.scenarios import resolve_scenario
 from stamphunt.deployment.live_report import LiveReport
+from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.fault_coverage import FaultCoverage
-from stamphunt.model.output_files import CAMPAIGN_FILE, FINDINGS_FILE, REPORT_FILE, VERIFY_DIRECTORY
+from stamphunt.model.output_files import (
+    CAMPAIGN_FILE,
+    CLUSTER_LINK,
+    FINDINGS_FILE,
+    REPORT_FILE,
+    VERIFY_DIRECTORY,
+)
 from stamphunt.model.stored_json import read_json
 from stamphunt.model.toml_file import reject_pipes
 from stamphunt.model.verdict import EXIT_CODES, Verdict
@@ -53,7 +61,20 @@ def start_run(arguments: Namespace) -> int:
     return _run_command(command, arguments, directory, directory)
 
 
+def follow_run(arguments: Namespace) -> int:
+    reject_pipes(arguments.cluster)
+    with _suspend_garbage_collection():
+        from stamphunt.deployment.attachment import attach_run
+    directory = select_output_directory(arguments)
+    print_message(f"output directory: {directory}")
+    with _show_statuses(directory) as on_status:
+        verdict = attach_run(arguments.cluster, directory, on_status)
+    return _print_result(verdict, directory, directory, arguments.json)
+
+
 def end_run(arguments: Namespace) -> int:
+    if arguments.directory.is_file():
+        return _finish_cluster_run(arguments.directory, arguments.json)
     if (arguments.directory / CAMPAIGN_FILE).exists():
         from stamphunt.cli.campaign import finish_campaign
 
@@ -88,6 +109,37 @@ def remove_run_data(arguments: Namespace) -> int:
     return 0
 
 
+def _finish_cluster_run(cluster_file: Path, as_json: bool) -> int:
+    from stamphunt.deployment.attachment import finish_announced_run
+
+    with show_progress() as on_status:
+        verdict = finish_announced_run(cluster_file, on_status)
+    if as_json:
+        print_json(verdict)
+    else:
+        print_lines([*describe_verdict(verdict), "", _suggest_attach("Report:  ", cluster_file)])
+    return EXIT_CODES[verdict.verdict]
+
+
+def _suggest_attach(label: str, cluster_file: Path) -> str:
+    return label + shlex.join([*_get_program(), "attach", str(cluster_file)])
+
+
+def _detach_run(arguments: Namespace, directories: list[Path]) -> Callable[[Verdict], None]:
+    links = [path / CLUSTER_LINK for path in directories if (path / CLUSTER_LINK).is_symlink()]
+    if not (cluster_file := arguments.cluster or next(map(Path.readlink, links), None)):
+        raise ConfigurationError("--detach needs --cluster")
+
+    def report_start(pid: int) -> None:
+        if arguments.json:
+            print_json({"directory": str(directories[0]), "pid": pid})
+        else:
+            lines = [f"The run goes on in the background, in process {pid}."]
+            print_lines([*lines, _suggest_attach("Follow:  ", cluster_file)])
+
+    return detach_process(directories[0], report_start)
+
+
 def _resume_run(arguments: Namespace) -> int:
     directory = select_output_directory(arguments)
     overrides = (arguments.scenario, arguments.seed, arguments.duration, arguments.continue_from)
@@ -116,14 +168,10 @@ def _run_command(
 
         for path in directories:
             accept_moved_directory(path)
-    live_report = LiveReport(directory)
-    with show_progress() as show_status, contextlib.closing(live_report):
-
-        def on_status(status: Verdict) -> None:
-            show_status(status)
-            if results == directory:
-                live_report.update(status)
-
+    progress = None
+    if getattr(arguments, "detach", False):
+        progress, command = _detach_run(arguments, directories), partial(command, is_detached=True)
+    with _show_statuses(directory if results == directory else None, progress) as on_status:
         verdict = command(
             directory,
             cluster_file=arguments.cluster,
@@ -136,6 +184,24 @@ def _run_command(
         for path in directories:
             update_campaign_files(path)
     return _print_result(verdict, directory, results, arguments.json)
+
+
+@contextlib.contextmanager
+def _show_statuses(
+    report_directory: Path | None, progress: Callable[[Verdict], None] | None = None
+) -> Iterator[Callable[[Verdict], None]]:
+    """Yield the function that takes each status. `progress` replaces the output on stderr."""
+    with contextlib.ExitStack() as stack:
+        callbacks = [progress or stack.enter_context(show_progress())]
+        if report_directory:
+            live_report = stack.enter_context(contextlib.closing(LiveReport(report_directory)))
+            callbacks.append(live_report.update)
+
+        def on_status(status: Verdict) -> None:
+            for callback in callbacks:
+                callback(status)
+
+        yield on_status
 
 
 @contextlib.contextmanager

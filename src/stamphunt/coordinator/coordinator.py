@@ -17,21 +17,20 @@ from stamphunt.coordinator.phases import (
     PhaseMachine,
     Step,
     describe_excessive_stalls,
-    get_outage_timeout,
 )
 from stamphunt.coordinator.publisher import Publisher
 from stamphunt.coordinator.result_files import ResultFiles
-from stamphunt.coordinator.startup import load_coordinator_state
+from stamphunt.coordinator.shared_files import SharedFiles
+from stamphunt.coordinator.startup import load_coordinator_state, record_takeover, wait_for_metadata
 from stamphunt.coordinator.state import STATE_KEY, CoordinatorState
 from stamphunt.coordinator.steps import StepRunner, run_in_background
 from stamphunt.coordinator.updater import ScenarioUpdater
-from stamphunt.coordinator.watchdog import ServiceMonitor
 from stamphunt.faults.timeline import Timeline
 from stamphunt.metadata.rollback import RollbackDetector
 from stamphunt.metadata.stored_value import StoredValue
 from stamphunt.metadata.version_file import VersionFile
 from stamphunt.model.evidence import DrainEvidence
-from stamphunt.model.output_files import HEARTBEAT_VERSION_FILE, STATE_VERSION_FILE
+from stamphunt.model.output_files import FAULTS_FILE, HEARTBEAT_VERSION_FILE, STATE_VERSION_FILE
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.run_directory import read_verdict
@@ -43,11 +42,22 @@ _TICK_SECONDS = 0.25
 
 
 class Coordinator:
-    def __init__(self, context: NodeContext, is_verify: bool) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        is_verify: bool,
+        shared_files: SharedFiles | None = None,
+        is_takeover: bool = False,
+    ) -> None:
+        """A cluster's run has `shared_files`. `is_takeover` follows another machine's term."""
         self._context = context
+        self._shared_files = shared_files
+        self._is_takeover = is_takeover
         self._is_verify = is_verify
         self._files = ResultFiles(context.machine_directory, is_verify)
         self._timeline = Timeline(context)
+        if shared_files:
+            self._timeline.share_archive = lambda: shared_files.upload_files([FAULTS_FILE])
         self._is_loaded = asyncio.Event()
         version_file = VersionFile(context.machine_directory / STATE_VERSION_FILE)
         self._stored_state = StoredValue(
@@ -61,11 +71,7 @@ class Coordinator:
         context.network.register(protocol.RECORD_FAULT, lambda item, _: self._record_fault(item))
 
     async def run(self) -> None:
-        monitor = ServiceMonitor(get_outage_timeout(self._context.spec))
-        async with run_in_background(self._files.show_wait(lambda: monitor.wait_description)):
-            await monitor.wait_for_metadata(self._context.metadata, self._load_run)
-        if monitor.failure:
-            self._files.add_reason(monitor.failure)
+        if not await wait_for_metadata(self._context, self._files, self._load_run):
             return
         services = self._timeline.run(), self._components.monitor.run(), self._publisher.run()
         endings = [self._components.injector.end_undone_events()] if self._is_verify else []
@@ -93,6 +99,8 @@ class Coordinator:
         await self._updater.apply_stored_updates()
         state = await load_coordinator_state(context, self._stored_state, self._is_verify)
         await self._timeline.load()
+        if self._is_takeover:
+            await record_takeover(self._timeline)
         self._components = components = Components(context, self._timeline, self._is_verify)
         job: Job = "archive" if self._files.has_final_verdict() else "run"
         is_store_settled = False
@@ -109,7 +117,7 @@ class Coordinator:
         if state.phase in ("heal_window", "final_audit"):
             announce_end_of_load(context, self._timeline)
         evidence = EvidenceCollector(components, machine, self._updater.updates)
-        self._publisher = Publisher(components, machine, evidence, self._files)
+        self._publisher = Publisher(components, machine, evidence, self._files, self._shared_files)
         self._runner = StepRunner(components, machine, evidence, self._publisher, is_store_settled)
         self._updater.accept_requests(machine, components.monitor)
         self._is_loaded.set()

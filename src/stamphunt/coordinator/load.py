@@ -5,12 +5,12 @@ import asyncio
 from stamphunt.audit.scope import merge_addresses
 from stamphunt.coordinator.components import Components
 from stamphunt.coordinator.early_stop import must_stop
+from stamphunt.coordinator.finish_request import FinishRequest
 from stamphunt.coordinator.lost_hosts import abandon_hosts, select_lost_hosts
 from stamphunt.coordinator.own_pauses import record_own_pauses
 from stamphunt.coordinator.state import CoordinatorState
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.evidence import DrainEvidence
-from stamphunt.model.output_files import FINISH_REQUEST_FILE
 from stamphunt.model.placement import Placement
 from stamphunt.targets.placement_cache import get_placement_cache
 from stamphunt.workload.controller import LoadController
@@ -25,6 +25,7 @@ class LoadDriver:
         self._components = components
         self._context = context = components.context
         self._state = state
+        self._finish_request = FinishRequest(context)
         self._controller = LoadController(
             context,
             get_placement_cache(context),
@@ -48,6 +49,7 @@ class LoadDriver:
         components = self._components
         async with asyncio.TaskGroup() as group:
             group.create_task(self._controller.run())
+            group.create_task(self._finish_request.wait_for_key())
             group.create_task(components.reaper.run())
             group.create_task(record_own_pauses(self._context.spec, components.timeline))
             group.create_task(components.files.follow_logs())
@@ -60,7 +62,6 @@ class LoadDriver:
     async def apply_load(self) -> None:
         """Return after the scenario's duration, or earlier for `finish` or `--stop-on-fail`."""
         components, scenario = self._components, self._context.spec.scenario
-        finish_request = self._context.machine_directory / FINISH_REQUEST_FILE
 
         def get_elapsed_seconds() -> float:
             return self._state.get_seconds_between("load", "drain", components.timeline.get_time())
@@ -68,7 +69,7 @@ class LoadDriver:
         components.files.begin_load()
         needs_longer_load = components.injector.needs_longer_load
         while (elapsed := get_elapsed_seconds()) < scenario.duration or needs_longer_load():
-            if finish_request.exists() or must_stop(components):
+            if self._finish_request.is_present() or must_stop(components):
                 break
             is_lagging = components.watchdog.get_lag_seconds() > scenario.checker.max_judge_lag
             self._controller.set_load(elapsed, is_lagging)

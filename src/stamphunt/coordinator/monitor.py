@@ -26,15 +26,17 @@ from stamphunt.coordinator.machine_reports import MachineReports, StallBounds
 from stamphunt.faults.timeline import Timeline
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.stored_value import StoredValue
+from stamphunt.metadata.version_file import MetadataDamagedError
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.fault_event import CHECKER_PROCESS_DETAIL, RESTART_ACTION
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.roles import Role
-from stamphunt.model.run import COORDINATOR, METADATA_PROCESS, select_metadata_machines
+from stamphunt.model.run import METADATA_PROCESS, select_metadata_machines
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.tasks import gather_results
+from stamphunt.runtime.terms import get_candidate_machine
 from stamphunt.targets.server_registry import ServerRegistry
-from stamphunt.transport.method import Method, Request, Response, RpcError
+from stamphunt.transport.method import Method, Request, Response, RpcError, StaleTermError
 
 # One of each node can be open.
 OUTAGE_ACTIONS = "crash", "unreachable", "metadata_outage", RESTART_ACTION
@@ -52,6 +54,7 @@ _RETRY_DELAY_SECONDS = 0.5
 _MAX_HEARTBEAT_DELAY_SECONDS = 0.4  # beyond it, a new report restores the relation of the clocks
 _MAX_CONTACT_GAP_SECONDS = _MAX_SILENCE_SECONDS + _MAX_REPLY_SECONDS
 _RECONNECT_SECONDS = 6.0  # after an isolation: TCP's retransmissions have backed off
+_TERM_CHECK_KEY = "coordinator/term_check"
 _STATES_PREFIX = "timeline/machines/"
 
 _Node = tuple[Role, int]
@@ -81,6 +84,9 @@ class MachineMonitor:
         self._context = context
         self._timeline = timeline
         self._machine_indexes = range(len(context.spec.machine_names))
+        self._own_machine = get_candidate_machine(context.spec, context.index)
+        # A standby does without the machine of the output directory.
+        self._watched_machines = self._machine_indexes[bool(self._own_machine) :]
         self._processes: dict[str, Process] = {}
         self._nodes: list[set[_Node]] = [set() for _ in self._machine_indexes]
         for process in list_processes(context.spec):
@@ -124,12 +130,12 @@ class MachineMonitor:
             if event.role != "machine"
             if any((event.role, event.index) in nodes for nodes in self._nodes)
         }
-        self.errors: dict[int, str] = dict.fromkeys(self._machine_indexes, "not contacted yet")
+        self.errors: dict[int, str] = dict.fromkeys(self._watched_machines, "not contacted yet")
         self.is_starting = True  # machines that have not come up yet are no faults
         context.network.register(protocol.HEARTBEAT, lambda item, _: self._handle_heartbeat(item))
 
     async def run(self) -> None:
-        followers = map(self._follow_machine, self._machine_indexes)
+        followers = map(self._follow_machine, self._watched_machines)
         await asyncio.gather(self._detect_silence(), *followers)
 
     async def refresh(self, servers: Collection[int] | None = None) -> None:
@@ -162,7 +168,9 @@ class MachineMonitor:
             self._check_configuration()
             for index, report in self._reports.items():
                 for name, crash in report.crashes.items():
-                    if crash.count >= _MAX_STARTUP_CRASHES and name != COORDINATOR:
+                    if crash.count >= _MAX_STARTUP_CRASHES and not name.startswith(
+                        ProcessKind.COORDINATOR
+                    ):
                         raise ConfigurationError(
                             f"{name} on machine {names[index]} crashed {crash.count} times "
                             f"before the load: {crash.error}"
@@ -199,7 +207,7 @@ class MachineMonitor:
 
     async def copy_injections(self, stream: BinaryIO) -> None:
         """Write the injection logs of the reachable machines. They can exceed the memory."""
-        for index in [index for index in self._machine_indexes if index not in self.errors]:
+        for index in [index for index in self._watched_machines if index not in self.errors]:
             offset = 0
             with contextlib.suppress(RpcError):
                 while chunk := await self._context.network.call(
@@ -230,7 +238,7 @@ class MachineMonitor:
             return []
 
         timeout = 3 * protocol.AGENT_TIMEOUT_SECONDS
-        reachable = [index for index in self._machine_indexes if index not in self.errors]
+        reachable = [index for index in self._watched_machines if index not in self.errors]
         return [
             item for items in await asyncio.gather(*map(call_agent, reachable)) for item in items
         ]
@@ -246,7 +254,7 @@ class MachineMonitor:
 
     def _record_contact(self, index: int, is_report_current: bool) -> None:
         self._contact_times[index] = self._get_observed_time()
-        if index:
+        if index != self._own_machine:
             self._last_contact_time = self._contact_times[index]
         self._heartbeat_times[index] = self._get_time()
         self._heartbeat_times.move_to_end(index)
@@ -327,6 +335,8 @@ class MachineMonitor:
                 report = await self._context.network.call(
                     name, protocol.GET_REPORT, request, _REPORT_TIMEOUT_SECONDS
                 )
+            except StaleTermError as error:
+                await self._reject_stale_term(error)
             except RpcError as error:
                 report = error
             now = self._timeline.get_time()
@@ -340,7 +350,7 @@ class MachineMonitor:
                     self.errors[index] = str(report)
                 nodes = set() if self.is_starting else self._nodes[index]
                 silent_seconds = min(silent_seconds, now) if nodes else math.inf
-                is_undecided = index and self._was_isolated(_RECONNECT_SECONDS)
+                is_undecided = index != self._own_machine and self._was_isolated(_RECONNECT_SECONDS)
                 if not is_undecided or nodes <= self._open_events.keys():
                     event_ids = self._check_contact(index, state, "") if nodes else []
                     event_ids += self._begin_events(index, "unreachable", nodes, silent_seconds)
@@ -365,7 +375,7 @@ class MachineMonitor:
             event_ids += self._begin_events(index, "unreachable", cut_off, silent_seconds)
             outage_ids = self._list_server_events(cut_off)
             self._record_stalls(index, state, report, outage_seconds)
-            lasting = cut_off if not index and not report.contact_token else set()
+            lasting = cut_off if index == self._own_machine and not report.contact_token else set()
             event_ids += self._apply_report(index, state, report, restarted, lasting)
             self._extend_outages(
                 lasting | self._list_down_nodes(index, report), request.sent_seconds
@@ -385,6 +395,11 @@ class MachineMonitor:
                 async with asyncio.timeout(_RETRY_DELAY_SECONDS if has_open_events else None):
                     await is_due.wait()
 
+    async def _reject_stale_term(self, error: StaleTermError) -> NoReturn:
+        """Unless etcd has lost the later term, it refuses the write, and the process soon exits."""
+        await retry_until_available(lambda: self._context.metadata.put(_TERM_CHECK_KEY, b""))
+        raise MetadataDamagedError("the metadata store", f"it has lost changes: {error}")
+
     def _had_hidden_outage(self, index: int, previous: _MachineState, report: AgentReport) -> bool:
         """Return whether the machine lost contact with etcd while this process could not watch."""
         if not self._is_cluster or previous.incarnation != report.incarnation:
@@ -392,7 +407,9 @@ class MachineMonitor:
         unwatched_seconds = self._timeline.get_time() - self.reports.get_reported_time(index)
         is_unwatched = unwatched_seconds > _MAX_SILENCE_SECONDS + _REPORT_TIMEOUT_SECONDS
         has_gap = not report.contact_token or report.contact_token != previous.contact_token
-        return has_gap and (is_unwatched or (not index and self._was_isolated(_RECONNECT_SECONDS)))
+        return has_gap and (
+            is_unwatched or (index == self._own_machine and self._was_isolated(_RECONNECT_SECONDS))
+        )
 
     def _list_server_events(self, nodes: set[_Node]) -> list[str]:
         return [self._open_events[node] for node in sorted(nodes) if node[0] == "server"]
@@ -499,6 +516,8 @@ class MachineMonitor:
             return self._nodes[machine_index] & {crash.node}
         if process_name == METADATA_PROCESS:
             return self._nodes[machine_index] & self._own_servers
+        if process_name not in self._processes:  # a standby, whose takeovers are the events
+            return set()
         process = self._processes[process_name]
         return set() if process.kind == "scanner" else {(process.role, process.node_index)}
 

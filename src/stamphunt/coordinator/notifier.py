@@ -19,6 +19,7 @@ from stamphunt.model.run_events import RunEvent
 from stamphunt.model.verdict import Verdict
 from stamphunt.report.printable import make_printable, shorten_text
 from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.terms import get_candidate_machine
 from stamphunt.transport.method import Method, RpcError
 
 Request = TypeVar("Request")
@@ -45,7 +46,7 @@ class Notifier:
         add_warning: Callable[[str], None],
     ) -> None:
         self._context = context
-        self._machine_index = 0
+        self._machine_index = get_candidate_machine(context.spec, context.index)
         self._timeline = timeline
         self._ledger = ledger
         self._add_warning = add_warning
@@ -92,6 +93,14 @@ class Notifier:
     def _list_lost_machines(self) -> Iterator[RunEvent]:
         """A machine that has a planned fault is not lost."""
         spec, events_by_machine = self._context.spec, dict[int, list[FaultEvent]]()
+        if self._machine_index:
+            yield RunEvent(
+                id=f"standby-{spec.continuation_index}-{self._machine_index}",
+                type="machine_lost",
+                message="the coordinator has been silent, and the standby on machine "
+                f"{spec.machine_names[self._machine_index]} has taken over",
+                verdict=self._get_outcome(),
+            )
         for event in self._timeline.get_open_events():
             indexes = [] if event.role == "machine" else spec.machine_indexes.get(event.role, [])
             if event.index < len(indexes) and (event.planned or event.action == "unreachable"):

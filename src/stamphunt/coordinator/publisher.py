@@ -12,6 +12,7 @@ from stamphunt.coordinator.evidence import EvidenceCollector
 from stamphunt.coordinator.phases import PhaseMachine
 from stamphunt.coordinator.recorded_findings import RecordedFindings, set_finding_groups
 from stamphunt.coordinator.result_files import ResultFiles
+from stamphunt.coordinator.shared_files import RESULT_FILES, SharedFiles
 from stamphunt.coordinator.status import (
     compute_counts,
     compute_coverage,
@@ -36,17 +37,16 @@ from stamphunt.model.evidence import FaultEvidence, RunEvidence
 from stamphunt.model.findings import Finding, FindingGroup
 from stamphunt.model.obligations import AccountName, ObligationAccount
 from stamphunt.model.output_files import (
-    EVIDENCE_FILE,
     FAULTS_FILE,
     FINDINGS_FILE,
     INJECTIONS_FILE,
     REPLAY_FILE,
+    VERDICT_FILE,
 )
-from stamphunt.model.stored_json import read_json
 from stamphunt.model.timeline import FaultEvent
-from stamphunt.model.verdict import ARCHIVE_HAS_GAPS, ARCHIVE_PENDING, Verdict
+from stamphunt.model.verdict import ARCHIVE_PENDING, Verdict
 from stamphunt.runtime.disk import open_replacement, replace_file
-from stamphunt.runtime.run_directory import has_final_verdict, read_verdict
+from stamphunt.runtime.run_directory import encode_json, has_final_verdict, read_verdict
 from stamphunt.targets.registry import load_adapter
 
 _STATUS_INTERVAL_SECONDS = 0.5
@@ -65,6 +65,7 @@ class Publisher:
         machine: PhaseMachine,
         evidence: EvidenceCollector,
         files: ResultFiles,
+        shared_files: SharedFiles | None = None,
     ) -> None:
         self._components = components
         self._spec = components.context.spec
@@ -72,6 +73,7 @@ class Publisher:
         self._machine = machine
         self._evidence = evidence
         self._files = files
+        self._shared_files = shared_files
         self._recorded = RecordedFindings(files.directory, self._spec, components.collector)
         self._findings_lock = asyncio.Lock()
         self._written_groups: list[FindingGroup] = []
@@ -100,6 +102,8 @@ class Publisher:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._write_new_findings())
             group.create_task(self._share_statuses())
+            if self._shared_files:
+                group.create_task(self._shared_files.upload_periodically())
             while not self._is_final.is_set():
                 await self._write_status()
                 await asyncio.sleep(_STATUS_INTERVAL_SECONDS)
@@ -148,6 +152,10 @@ class Publisher:
             verdict.warnings.append(f"{FINDINGS_FILE} is incomplete: {error.strerror}")
         self._files.release_space()
         self._files.write_evidence(evidence)
+        if self._shared_files and verdict.phase == "done":  # it fails if the term has ended
+            await self._shared_files.upload_files(
+                RESULT_FILES, {VERDICT_FILE: encode_json(verdict)}
+            )
         self._files.write_verdict(verdict)
         self._full_status = verdict
         self._files.reserve_space()  # for the reports, which follow the archive
@@ -156,22 +164,7 @@ class Publisher:
                 await retry_until_available(lambda: self._share_status(shorten_lists(verdict)))
 
     def amend_verdict(self, archive_error: str) -> None:
-        """Record in the final verdict whether the history was saved.
-
-        Only saving reads all records again. If some are lost, the run cannot pass after all.
-        """
-        self._files.release_space()
-        verdict = read_verdict(self._files.directory)
-        if verdict.archive_error == archive_error:
-            return
-        verdict.archive_error = archive_error
-        with contextlib.suppress(OSError):
-            if archive_error == ARCHIVE_HAS_GAPS:
-                evidence = read_json(self._files.directory / EVIDENCE_FILE, RunEvidence)
-                evidence.checker_failures = sorted({archive_error, *evidence.checker_failures})
-                verdict.verdict, verdict.reasons = decide_verdict(self._spec, evidence)
-                self._files.write_evidence(evidence)
-            self._files.write_verdict(verdict)
+        self._files.amend_verdict(self._spec, archive_error)
 
     async def _write_run_files(self) -> None:
         directory, replay = self._files.directory, None

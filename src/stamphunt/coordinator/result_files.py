@@ -7,6 +7,7 @@ from pathlib import Path
 
 from msgspec import structs
 
+from stamphunt.findings.verdict import decide_verdict
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.evidence import RunEvidence
 from stamphunt.model.output_files import (
@@ -15,10 +16,12 @@ from stamphunt.model.output_files import (
     VERDICT_FILE,
     VERIFY_DIRECTORY,
 )
+from stamphunt.model.run import RunSpec
 from stamphunt.model.stored_json import read_json
-from stamphunt.model.verdict import Verdict
+from stamphunt.model.verdict import ARCHIVE_HAS_GAPS, Verdict
 from stamphunt.runtime.run_directory import (
     has_final_verdict,
+    read_verdict,
     release_space,
     reserve_space,
     write_json,
@@ -53,6 +56,24 @@ class ResultFiles:
         if verdict.phase == "done":
             write_json(self.directory / VERDICT_FILE, verdict)
         self.write_status(verdict)
+
+    def amend_verdict(self, spec: RunSpec, archive_error: str) -> None:
+        """Record in the final verdict whether the history was saved.
+
+        Only saving reads all records again. If some are lost, the run cannot pass after all.
+        """
+        self.release_space()
+        verdict = read_verdict(self.directory)
+        if verdict.archive_error == archive_error:
+            return
+        verdict.archive_error = archive_error
+        with contextlib.suppress(OSError):
+            if archive_error == ARCHIVE_HAS_GAPS:
+                evidence = read_json(self.directory / EVIDENCE_FILE, RunEvidence)
+                evidence.checker_failures = sorted({archive_error, *evidence.checker_failures})
+                verdict.verdict, verdict.reasons = decide_verdict(spec, evidence)
+                self.write_evidence(evidence)
+            self.write_verdict(verdict)
 
     async def show_wait(self, describe_wait: Callable[[], str]) -> None:
         """Keep the progress line current while the run's state cannot be loaded."""

@@ -1,13 +1,19 @@
 """What a coordinator checks and prepares in the checker's own data before it uses it."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 import numpy as np
 
+from stamphunt.agent.protocol import MAX_UNNOTICED_OUTAGE_SECONDS
 from stamphunt.archive.saved_shard import SavedShard
+from stamphunt.coordinator.phases import get_outage_timeout
 from stamphunt.coordinator.recorded_findings import read_recorded_status
+from stamphunt.coordinator.result_files import ResultFiles
 from stamphunt.coordinator.state import CoordinatorState
+from stamphunt.coordinator.watchdog import ServiceMonitor
+from stamphunt.faults.timeline import Timeline
 from stamphunt.journal.archive import Archive
 from stamphunt.journal.client import HistoryLostError, JournalClient
 from stamphunt.metadata.retry import retry_until_available
@@ -20,6 +26,34 @@ from stamphunt.runtime.exemptions import ExemptionCounter
 # The keys of one load with its faults and its audit. The others describe the files and the history.
 _LOAD_KEY_PREFIXES = ("coordinator/load", "timeline/", "audit/")
 _COMPARED_RECORDS = 256
+
+
+async def wait_for_metadata(
+    context: NodeContext, files: ResultFiles, read: Callable[[], Awaitable[object]]
+) -> bool:
+    """Call `read`, and show the wait in the status. Return False if the store stays unavailable."""
+    monitor = ServiceMonitor(get_outage_timeout(context.spec))
+    progress = asyncio.create_task(files.show_wait(lambda: monitor.wait_description))
+    try:
+        await monitor.wait_for_metadata(context.metadata, read)
+    finally:
+        progress.cancel()
+    if monitor.failure:
+        files.add_reason(monitor.failure)
+    return not monitor.failure
+
+
+async def record_takeover(timeline: Timeline) -> None:
+    """The run clock stood still meanwhile. Nobody watches the previous coordinator's machine."""
+    timeline.add_event(
+        action="unreachable",
+        role="coordinator",
+        index=0,
+        age_seconds=MAX_UNNOTICED_OUTAGE_SECONDS,
+        planned=False,
+    )
+    events = [e for e in timeline.get_open_events() if e.role == "coordinator" and not e.planned]
+    await asyncio.gather(*(timeline.end_event(event.id) for event in events))
 
 
 async def load_coordinator_state(

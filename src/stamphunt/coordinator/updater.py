@@ -112,6 +112,7 @@ class ScenarioUpdater:
         await gather_results(
             check_machine(index, name)
             for index, name in enumerate(self._first_spec.machine_names)
+            if index or not self._context.index  # a standby does without machine 0
             if index not in self._monitor.errors or self._monitor.is_starting
         )
 

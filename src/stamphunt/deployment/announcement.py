@@ -11,17 +11,15 @@ from collections.abc import Awaitable, Callable, Container, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from typing import TypeVar
 
-from msgspec import Raw, Struct, msgpack
+from msgspec import Raw, Struct, msgpack, structs
 from xxhash import xxh3_64_hexdigest
 
-from stamphunt.agent.protocol import STATUS_KEY
 from stamphunt.deployment.cluster_file import Cluster
 from stamphunt.deployment.machine import compute_spec_checksum, normalize_spec, open_etcd
 from stamphunt.metadata.retry import retry_until_available
-from stamphunt.metadata.store import MetadataUnavailableError
+from stamphunt.metadata.store import Entry, MetadataStore
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.run import RunSpec
-from stamphunt.model.verdict import Verdict
 
 T = TypeVar("T")
 
@@ -45,6 +43,10 @@ class Announcement(Struct):
     fault_check_id: int = 0  # likewise, but they only report whether a fault has not been undone
     spec_checksum: int = 0  # makes the machines restart for a continuation, or for new addresses
 
+    def has_running_run(self, spec: RunSpec, is_verify: bool) -> bool:
+        expected = True, is_verify, compute_spec_checksum(spec)
+        return (self.is_running, self.is_verify, self.spec_checksum) == expected
+
 
 class CleaningReport(Struct):
     is_done: bool
@@ -55,7 +57,7 @@ class Announcer:
     """Methods block, and raise ConfigurationError if etcd stays unavailable."""
 
     def __init__(self, cluster: Cluster) -> None:
-        self._urls = cluster.etcd
+        self._cluster = cluster
         self._store = open_etcd(cluster)
         self._watch = ExitStack()
         self._watch_descriptor: int | None = None
@@ -65,7 +67,7 @@ class Announcer:
     def read_announcement(self) -> Announcement | None:
         """Return the cluster's current or last run."""
         entry = self._retry_request(lambda: self._store.get(_KEY))
-        return msgpack.decode(entry.value, type=Announcement) if entry else None
+        return _decode(entry) if entry else None
 
     def poll_announcement(self) -> Announcement | None:
         """Like `read_announcement`, but with few requests while a watch shows no change."""
@@ -148,9 +150,6 @@ class Announcer:
                     )
                 time.sleep(_POLL_INTERVAL_SECONDS)
 
-    def share_status(self, run_id: int, status: Verdict) -> None:
-        self._put_value(f"{run_id:016x}/{STATUS_KEY}", status)
-
     def exchange_owner_token(
         self, run_id: int, known: Container[int], new_token: int | None
     ) -> list[int]:
@@ -173,22 +172,44 @@ class Announcer:
         self._retry_request(lambda: self._store.put(key, msgpack.encode(value)))
 
     def _retry_request(self, request: Callable[[], Awaitable[T]]) -> T:
-        last_error = "no reply"
+        return run_requests(self._cluster, request)
 
-        async def send_request() -> T:
-            nonlocal last_error
-            try:
-                return await request()
-            except MetadataUnavailableError as error:
-                last_error = str(error)
-                raise
 
-        try:
-            return asyncio.run(
-                asyncio.wait_for(retry_until_available(send_request), _TIMEOUT_SECONDS)
-            )
-        except TimeoutError:
-            raise ConfigurationError(f"etcd = {self._urls} is unavailable: {last_error}") from None
+def run_requests(
+    cluster: Cluster, send: Callable[[], Awaitable[T]], timeout_seconds: float = _TIMEOUT_SECONDS
+) -> T:
+    """Repeat `send` until etcd answers. It blocks, and raises ConfigurationError at the timeout."""
+    errors: list[object] = ["no reply"]
+    try:
+        return asyncio.run(
+            asyncio.wait_for(retry_until_available(send, errors.append), timeout_seconds)
+        )
+    except TimeoutError:
+        raise ConfigurationError(f"etcd = {cluster.etcd} is unavailable: {errors[-1]}") from None
+
+
+async def is_run_announced(store: MetadataStore, spec: RunSpec, is_verify: bool) -> bool:
+    """`store` has the cluster's keys."""
+    entry = await retry_until_available(lambda: store.get(_KEY))
+    return entry is not None and _decode(entry).has_running_run(spec, is_verify)
+
+
+async def end_announced_run(store: MetadataStore, spec: RunSpec, is_verify: bool) -> None:
+    """Leave the announcement of any other run or command as it is."""
+
+    async def swap_announcement() -> bool:
+        entry = await store.get(_KEY)
+        if entry is None or not (current := _decode(entry)).has_running_run(spec, is_verify):
+            return True
+        ended = msgpack.encode(structs.replace(current, is_running=False, is_verify=False))
+        return await store.compare_and_swap(_KEY, entry.version, ended) is not None
+
+    while not await retry_until_available(swap_announcement):
+        pass
+
+
+def _decode(entry: Entry) -> Announcement:
+    return msgpack.decode(entry.value, type=Announcement)
 
 
 @contextmanager

@@ -2,14 +2,17 @@
 
 import shlex
 import shutil
+import signal
 import time
 from contextlib import ExitStack, nullcontext, suppress
+from dataclasses import replace
 from pathlib import Path
 
 from msgspec import structs
 
 from stamphunt.coordinator.status import create_verdict
 from stamphunt.deployment.announcement import lock_cluster
+from stamphunt.deployment.attachment import send_finish_request
 from stamphunt.deployment.cluster_file import Cluster, load_cluster
 from stamphunt.deployment.continuation import (
     check_history_is_current,
@@ -75,6 +78,7 @@ def run_scenario(
     probe_on_fail: bool,
     earlier_coverage: FaultCoverage,
     earlier_directory: Path | None,
+    is_detached: bool = False,
 ) -> Verdict:
     """With `earlier_directory`, go on with the files and the history of the run that is there."""
     directory = output_directory.absolute()
@@ -102,7 +106,7 @@ def run_scenario(
         (directory / CLUSTER_LINK).symlink_to(cluster_file.absolute())
     if earlier_directory:
         copy_earlier_run(earlier_directory.absolute(), directory, spec)
-    return _run_to_verdict(spec, directory, cluster_file, host_config, on_status)
+    return _run_to_verdict(spec, directory, cluster_file, host_config, on_status, is_detached)
 
 
 def resume_run(
@@ -111,6 +115,7 @@ def resume_run(
     cluster_file: Path | None,
     host_config: Path | None,
     on_status: StatusCallback,
+    is_detached: bool = False,
 ) -> Verdict:
     directory = directory.absolute()
     spec = files.read_spec(directory)
@@ -125,7 +130,7 @@ def resume_run(
     _check_machines(spec, cluster, load_host_config(host_config))
     if cluster is not None or not is_verification_due(directory):
         check_owner_record(directory, spec, cluster)
-    return _run_to_verdict(spec, directory, cluster_file, host_config, on_status)
+    return _run_to_verdict(spec, directory, cluster_file, host_config, on_status, is_detached)
 
 
 def finish_run(
@@ -136,11 +141,15 @@ def finish_run(
     on_status: StatusCallback,
 ) -> Verdict:
     """End the load now. Follow the run if it is running, and carry out what it leaves undone."""
-    files.read_spec(directory)
+    spec = files.read_spec(directory)
     request = directory / FINISH_REQUEST_FILE
     is_new_request = not files.has_final_verdict(directory) and not request.exists()
     if is_new_request:
         request.touch()
+    if request.exists() and files.get_running_pid(directory):
+        with suppress(ConfigurationError):  # only a standby needs it
+            if cluster := load_cluster_of_run(directory, cluster_file):
+                send_finish_request(cluster, spec)
     while any(files.get_running_pid(directory, name) for name in (LOCK_FILE, TRANSFER_LOCK_FILE)):
         if (directory / STATUS_FILE).exists():
             on_status(read_json(directory / STATUS_FILE, Verdict))
@@ -242,7 +251,10 @@ def _run_to_verdict(
     cluster_file: Path | None,
     host_config: Path | None,
     on_status: StatusCallback,
+    is_detached: bool,
 ) -> Verdict:
+    if (directory / CLUSTER_LINK).is_symlink():
+        signal.signal(signal.SIGHUP, signal.SIG_IGN)  # a cluster's run outlives its terminal
     with ExitStack() as locks:
         if is_verification_due(directory):
             locks.enter_context(files.lock_run_directory(directory, TRANSFER_LOCK_FILE))
@@ -253,7 +265,7 @@ def _run_to_verdict(
         locks.enter_context(files.lock_run_directory(directory))
         locks.enter_context(lock_cluster(cluster))
         check_history_is_current(directory, spec)  # the previous holder may have changed that
-        run = prepare_machine(spec, directory, cluster, False)
+        run = replace(prepare_machine(spec, directory, cluster, False), is_detached=is_detached)
         is_writing = not files.has_final_verdict(directory)
         with record_writes(directory, spec, cluster) if is_writing else nullcontext():
             return execute_run(run, load_host_config(host_config), on_status)

@@ -129,6 +129,11 @@ async def _run_kind(run: MachineRun, process: Process, context: NodeContext, wri
         await service.run(context)
         return
     match process.kind:
+        case "coordinator" if run.cluster:
+            from stamphunt.deployment.candidate import CandidateProcess  # imports etcd's client
+
+            await CandidateProcess(run, context).run()
+            return
         case "coordinator":
             await Coordinator(context, run.is_verify).run()
             return

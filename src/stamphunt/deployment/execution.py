@@ -2,21 +2,23 @@
 
 import asyncio
 import contextlib
+import signal
 import socket
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from stamphunt.agent.processes import list_standbys
 from stamphunt.archive.saved_shard import remove_staged_shards
-from stamphunt.coordinator.publisher import shorten_lists
 from stamphunt.coordinator.recorded_findings import read_recorded_status
 from stamphunt.coordinator.result_files import ResultFiles
-from stamphunt.deployment.announcement import Announcer, announce_run, read_current_run
+from stamphunt.deployment.announcement import read_current_run
+from stamphunt.deployment.attachment import download_results
 from stamphunt.deployment.cluster_file import Cluster, load_cluster
-from stamphunt.deployment.machine import MachineRun, open_etcd
+from stamphunt.deployment.machine import MachineRun
 from stamphunt.deployment.machine_agent import run_agent
 from stamphunt.deployment.plan import assign_local_endpoints, update_cluster_endpoints
-from stamphunt.deployment.status_query import read_status
+from stamphunt.deployment.session import close_session, open_session
 from stamphunt.deployment.stopped_run import NOT_RUNNING_REASON, mark_as_stopped
 from stamphunt.faults.environment import enter_fault_namespaces
 from stamphunt.faults.host_config import HostConfig
@@ -30,7 +32,7 @@ from stamphunt.model.output_files import (
     STATUS_FILE,
     VERDICT_FILE,
 )
-from stamphunt.model.run import RunSpec
+from stamphunt.model.run import Endpoint, RunSpec
 from stamphunt.model.stored_json import read_json
 from stamphunt.model.verdict import Verdict
 from stamphunt.report.files import write_reports
@@ -56,15 +58,21 @@ def check_cluster_is_free(cluster: Cluster | None, spec: RunSpec) -> None:
         return
     cluster.load_credentials()
     current, is_running = read_current_run(cluster) or (spec, False)
-    if is_running and current.layout.run_id != spec.layout.run_id:
-        endpoint = current.endpoints["agent-0"]
-        with (
-            contextlib.suppress(OSError),
-            socket.create_connection((endpoint.host, endpoint.port), 3),
-        ):
+    if not is_running or current.layout.run_id == spec.layout.run_id:
+        return
+    names = ["agent-0", *(process.name for process in list_standbys(current))]
+    for endpoint in filter(None, map(current.endpoints.get, names)):
+        if _is_listening(endpoint):
             raise ConfigurationError(
-                f"cluster {cluster.name!r} is busy with run {current.layout.run_id:016x}"
+                f"cluster {cluster.name!r} is busy with run {current.layout.run_id:016x}; "
+                "`stamphunt finish` of the cluster file ends it"
             )
+
+
+def _is_listening(endpoint: Endpoint) -> bool:
+    with contextlib.suppress(OSError), socket.create_connection((endpoint.host, endpoint.port), 3):
+        return True
+    return False
 
 
 def prepare_machine(
@@ -94,6 +102,8 @@ def execute_run(run: MachineRun, config: HostConfig, on_status: StatusCallback) 
     status_path = results / STATUS_FILE
     _restore_status(results, run.spec)
     was_stopped = (results / VERDICT_FILE).exists() and not result_files.has_final_verdict()
+    # `retry_run` has taken the phase back.
+    is_repeated = was_stopped and "done" in files.read_verdict(results).phase_begin_seconds
     if was_stopped:
         (results / VERDICT_FILE).unlink()
     for name in (FINDINGS_FILE, SAMPLES_FILE):
@@ -110,38 +120,38 @@ def execute_run(run: MachineRun, config: HostConfig, on_status: StatusCallback) 
             )
             await asyncio.sleep(_STATUS_INTERVAL_SECONDS)
 
-    async def run_background_tasks() -> None:
-        compactions = [open_etcd(run.cluster).run_compactions()] if run.cluster else []
-        await gather_results([watch_status(), *compactions])
+    async def watch_run() -> None:
+        if run.is_detached:  # this replaces the agent's handler, which would stop the run
+            asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, terminated.set)
+        await gather_results([watch_status(), wait_for_termination()])
 
+    async def wait_for_termination() -> None:
+        await terminated.wait()
+        raise RunAbortedError("received SIGTERM")
+
+    terminated, is_interrupted, is_left = asyncio.Event(), False, False
     with output_executor:
         try:
             if run.cluster is None:
                 enter_fault_namespaces(run.spec)
             else:
-                if run.is_verify:
-                    _share_status(run)
-                announce_run(run.cluster, run.spec, True, run.is_verify)
-            with contextlib.suppress(KeyboardInterrupt):
-                run_agent(run, config, run_background_tasks)
+                open_session(run, is_repeated)
+            try:
+                is_interrupted = not run_agent(run, config, watch_run)
+            except KeyboardInterrupt:
+                is_interrupted = True
         except (RunAbortedError, ConfigurationError) as error:
+            if is_left := run.is_detached and isinstance(error, RunAbortedError):
+                raise RunAbortedError(f"{error}. The run goes on with a standby") from None
             if was_stopped or isinstance(error, RunAbortedError):
                 _write_results(run, result_files, str(error))
             raise
         finally:
             result_files.release_space()
-            if run.cluster is not None:
-                with contextlib.suppress(ConfigurationError):
-                    announce_run(run.cluster, run.spec, False)
-                    _share_status(run)
+            is_outdated = run.cluster and not is_left and close_session(run, is_interrupted)
+        if is_outdated:
+            download_results(run)
         return _write_results(run, result_files)
-
-
-def _share_status(run: MachineRun) -> None:
-    """Make `status` of the cluster file agree with that of the output directory."""
-    assert run.cluster is not None
-    with contextlib.closing(Announcer(run.cluster)) as announcer:
-        announcer.share_status(run.spec.layout.run_id, shorten_lists(read_status(run.directory)))
 
 
 def _restore_status(directory: Path, spec: RunSpec) -> None:

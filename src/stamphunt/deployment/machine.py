@@ -1,5 +1,6 @@
 """What all processes of one run on one machine have in common."""
 
+import secrets
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -12,9 +13,11 @@ from stamphunt.deployment.cluster_file import Cluster
 from stamphunt.metadata.machine_changes import MachineChanges
 from stamphunt.metadata.remote import RemoteStore
 from stamphunt.metadata.store import MetadataStore
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.run import METADATA_PROCESS, RunSpec
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import Disk
+from stamphunt.runtime.terms import TermGate
 from stamphunt.transport.credentials import Credentials
 from stamphunt.transport.network import Network
 
@@ -31,6 +34,8 @@ class MachineRun:
     cluster: Cluster | None  # None in a local run
     is_verify: bool = False  # only audit again
     incarnation: str = field(default_factory=read_boot_id)  # of this machine
+    session: bytes = field(default_factory=lambda: secrets.token_bytes(8))  # of a command
+    is_detached: bool = False  # SIGTERM leaves a cluster's run to the standbys
 
     def create_context(self, name: str, disk: Disk, source_name: str | None) -> NodeContext:
         """Connections of a local run start at the address of process `source_name`.
@@ -49,7 +54,9 @@ class MachineRun:
         else:
             machine_name = self.spec.machine_names[self.index]
             changes = MachineChanges(self.directory, machine_name, name) if source_name else None
-            metadata = open_etcd(self.cluster, f"{self.spec.layout.run_id:016x}/", changes)
+            metadata = open_etcd(self.cluster, get_run_prefix(self.spec), changes)
+            is_agent = name == ProcessKind.AGENT.get_name(self.index)
+            network.admit_term = TermGate(self.directory, is_agent).admit_term
         return NodeContext(
             spec=self.spec,
             name=name,
@@ -69,6 +76,10 @@ def normalize_spec(spec: RunSpec) -> RunSpec:
 
 def compute_spec_checksum(spec: RunSpec) -> int:
     return xxh3_64_intdigest(json.encode(normalize_spec(spec), order="sorted"))
+
+
+def get_run_prefix(spec: RunSpec) -> str:
+    return f"{spec.layout.run_id:016x}/"
 
 
 def open_etcd(

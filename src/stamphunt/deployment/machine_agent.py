@@ -10,7 +10,7 @@ import uvloop
 
 from stamphunt.agent.agent import serve_machine
 from stamphunt.agent.metadata_monitor import OutageCounter
-from stamphunt.agent.processes import Process, get_machine_index, list_processes
+from stamphunt.agent.processes import Process, get_machine_index, list_processes, list_standbys
 from stamphunt.agent.spawner import Spawner
 from stamphunt.deployment.entry_points import configure_logging, run_process
 from stamphunt.deployment.machine import MachineRun
@@ -54,7 +54,7 @@ def run_agent(
     )
 
     processes = {} if run.cluster else {METADATA_PROCESS: Process("metadata", 0, "coordinator", 0)}
-    for process in list_processes(run.spec):
+    for process in *list_processes(run.spec), *([] if run.is_verify else list_standbys(run.spec)):
         is_idle = run.is_verify and process.kind in ("client", "relay")
         is_local = get_machine_index(run.spec, process) == run.index
         if is_local and process.role in roles and not is_idle:

@@ -46,6 +46,13 @@ def inherit_tokens(earlier_directory: Path, directory: Path) -> None:
     write_json(directory / OWNER_TOKENS_FILE, _load_tokens(earlier_directory))
 
 
+def adopt_stored_token(directory: Path, spec: RunSpec, cluster: Cluster | None) -> None:
+    """For a directory that is made from a cluster's etcd, and so is as current as that."""
+    for token in exchange_stored_token(directory, spec, cluster, (), None, 0.0):
+        tokens = _OwnerTokens(confirmed=token, continuation_index=spec.continuation_index)
+        write_json(directory / OWNER_TOKENS_FILE, tokens)
+
+
 def check_owner_record(directory: Path, spec: RunSpec, cluster: Cluster | None) -> None:
     """Raise ConfigurationError if `directory` is outdated, or a copy that may be. It only reads."""
     if has_private_store(spec):

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from msgspec import structs
 
-from stamphunt.agent.processes import get_machine_index, list_processes
+from stamphunt.agent.processes import get_machine_index, list_processes, list_standbys
 from stamphunt.agent.protocol import MAX_UNNOTICED_OUTAGE_SECONDS
 from stamphunt.deployment.cluster_file import Cluster, Machine
 from stamphunt.faults.host_config import HostConfig
@@ -262,7 +262,7 @@ def _assign_cluster_endpoints(spec: RunSpec, machines: list[Machine]) -> RunSpec
         for index, item in enumerate(machines)
     }
     next_ports = [item.port for item in machines]
-    for process in list_processes(spec):
+    for process in *list_processes(spec), *list_standbys(spec):
         if process.kind != "client":
             index = get_machine_index(spec, process)
             next_ports[index] += _PORTS_PER_PROCESS

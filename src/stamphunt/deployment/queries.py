@@ -3,48 +3,72 @@
 import asyncio
 import secrets
 from collections.abc import Awaitable, Callable
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from msgspec import msgpack
-
 from stamphunt.agent import protocol
-from stamphunt.deployment.announcement import read_current_run
+from stamphunt.coordinator.shared_status import load_shared_status
+from stamphunt.deployment.announcement import is_run_announced, read_current_run, run_requests
 from stamphunt.deployment.cluster_file import load_cluster
-from stamphunt.deployment.machine import MachineRun
-from stamphunt.deployment.stopped_run import mark_as_stopped
+from stamphunt.deployment.machine import MachineRun, get_run_prefix, open_etcd
+from stamphunt.deployment.stopped_run import mark_as_silent, mark_as_stopped
 from stamphunt.faults.environment import join_network_namespace
-from stamphunt.metadata.retry import retry_until_available
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.output_files import CAMPAIGN_FILE, CLUSTER_LINK
-from stamphunt.model.run import COORDINATOR
 from stamphunt.model.scenario import Scenario
 from stamphunt.model.scenario_update import ScenarioUpdate
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.model.verdict import Verdict
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import Disk
+from stamphunt.runtime.election import find_coordinator, find_silent_term
 from stamphunt.runtime.run_directory import get_running_pid, list_campaign_runs, read_spec
+from stamphunt.runtime.terms import get_candidate_machine, get_holder_index
 from stamphunt.transport.credentials import TOKEN_FILE, Credentials
-from stamphunt.transport.method import Method, RemoteError, Request, RpcError
+from stamphunt.transport.method import Method, RemoteError, Request, RpcError, UnknownMethodError
 
 T = TypeVar("T")
 
 _TIMEOUT_SECONDS = 60.0
+_TAKEOVER_POLL_SECONDS = 1.0
 
 
 def read_cluster_status(cluster_file: Path) -> Verdict:
-    run, is_running = _locate_announced_run(cluster_file)
+    return read_run_status(locate_announced_run(cluster_file)[0])[0]
 
-    async def read_entry(context: NodeContext) -> Verdict:
-        entry = await retry_until_available(lambda: context.metadata.get(protocol.STATUS_KEY))
-        if entry is None:
-            raise ConfigurationError(f"the run on {cluster_file} has not published a status yet")
-        return msgpack.decode(entry.value, type=Verdict)
 
-    status = query_run(run, read_entry)
-    return status if is_running else mark_as_stopped(status)
+def read_run_status(run: MachineRun) -> tuple[Verdict, bool]:
+    """Return the status of a cluster's run, and whether it is still running."""
+    assert run.cluster is not None
+    with (
+        closing(open_etcd(run.cluster)) as cluster_store,
+        closing(open_etcd(run.cluster, get_run_prefix(run.spec))) as store,
+    ):
+
+        async def read_status() -> tuple[Verdict, bool]:
+            is_running = await is_run_announced(cluster_store, run.spec, is_verify=False)
+            silent_term = await find_silent_term(store) if is_running else None
+            if (status := await load_shared_status(store)) is None:
+                raise ConfigurationError("the cluster's run has not published a status yet")
+            if silent_term is not None:
+                index = get_candidate_machine(run.spec, get_holder_index(run.spec, silent_term))
+                mark_as_silent(status, run.spec.machine_names[index])
+            return status if is_running else mark_as_stopped(status), is_running
+
+        return run_requests(run.cluster, read_status, _TIMEOUT_SECONDS)
+
+
+def read_standby_status(directory: Path) -> Verdict | None:
+    """Return the status of the directory's run, if the cluster has gone on without its command."""
+    spec = read_spec(directory)
+    with suppress(ConfigurationError):
+        run, is_running = locate_announced_run((directory / CLUSTER_LINK).readlink())
+        if (run.spec.layout, run.spec.continuation_index) == (spec.layout, spec.continuation_index):
+            status = read_run_status(run)[0]
+            return status if is_running or status.phase == "done" else None
+    return None
 
 
 def record_fault(location: Path, begin: bool, server: str) -> FaultEvent:
@@ -64,7 +88,14 @@ async def call_until_answered(
     """Repeat `request` until a coordinator answers. Raises ConfigurationError if it refuses."""
     while True:
         try:
-            return await context.network.call(COORDINATOR, method, request, None)
+            name = await find_coordinator(context)
+            call = asyncio.ensure_future(context.network.call(name, method, request, None))
+            while not call.done() and name == await find_coordinator(context):
+                await asyncio.wait([call], timeout=_TAKEOVER_POLL_SECONDS)
+            if not call.cancel():  # otherwise another candidate has taken over
+                return call.result()
+        except UnknownMethodError:
+            await asyncio.sleep(0.2)  # it does not coordinate yet
         except RemoteError as error:
             raise ConfigurationError(str(error).partition(": ")[2]) from error
         except RpcError:
@@ -77,7 +108,7 @@ def _send_request(location: Path, method: Method[Request, T], request: Request) 
 
 def _require_running_run(location: Path) -> MachineRun:
     if location.is_file():
-        announced_run, is_running = _locate_announced_run(location)
+        announced_run, is_running = locate_announced_run(location)
         if not is_running:
             raise ConfigurationError(f"the last run of the cluster in {location} is not running")
         return announced_run
@@ -94,7 +125,7 @@ def _require_running_run(location: Path) -> MachineRun:
     return run
 
 
-def _locate_announced_run(cluster_file: Path) -> tuple[MachineRun, bool]:
+def locate_announced_run(cluster_file: Path) -> tuple[MachineRun, bool]:
     cluster = load_cluster(cluster_file)
     credentials = cluster.load_credentials()
     current = read_current_run(cluster)
@@ -107,12 +138,12 @@ def _locate_announced_run(cluster_file: Path) -> tuple[MachineRun, bool]:
 
 def locate_live_run(location: Path) -> MachineRun | None:
     if location.is_file():
-        return _locate_announced_run(location)[0]
+        return locate_announced_run(location)[0]
     pid = get_running_pid(location)
     if pid is None:
         return None
     if (location / CLUSTER_LINK).is_symlink():
-        return _locate_announced_run((location / CLUSTER_LINK).readlink())[0]
+        return locate_announced_run((location / CLUSTER_LINK).readlink())[0]
     try:
         credentials = Credentials((location / TOKEN_FILE).read_bytes())
     except OSError as error:

@@ -22,6 +22,7 @@ def retry_run(
     cluster_file: Path | None,
     host_config: Path | None,
     on_status: StatusCallback,
+    is_detached: bool = False,
 ) -> Verdict:
     directory = directory.absolute()
     spec = files.read_spec(directory)
@@ -32,6 +33,7 @@ def retry_run(
         cluster_file=cluster_file,
         host_config=host_config,
         on_status=on_status,
+        is_detached=is_detached,
     )
     if not (has_node_data and _has_unfinished_closing_steps(directory)):
         return resume()

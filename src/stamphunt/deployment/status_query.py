@@ -5,12 +5,13 @@ from pathlib import Path
 
 from stamphunt.deployment.stopped_run import mark_as_stopped
 from stamphunt.model.errors import ConfigurationError
-from stamphunt.model.output_files import VERDICT_FILE
+from stamphunt.model.output_files import CLUSTER_LINK, VERDICT_FILE
 from stamphunt.model.verdict import Verdict
 from stamphunt.report.printable import make_printable
 from stamphunt.runtime.run_directory import (
     find_result_directory,
     get_running_pid,
+    has_final_verdict,
     read_spec,
     read_unwaived_damage,
     read_verdict,
@@ -23,6 +24,16 @@ def read_status(location: Path) -> Verdict:
         from stamphunt.deployment.queries import read_cluster_status
 
         return read_cluster_status(location)
+    if (location / CLUSTER_LINK).is_symlink() and not (
+        has_final_verdict(location) or get_running_pid(location)
+    ):
+        from stamphunt.deployment.queries import read_standby_status
+
+        return read_standby_status(location) or read_local_status(location)
+    return read_local_status(location)
+
+
+def read_local_status(location: Path) -> Verdict:
     if (results := find_result_directory(location)) != location:
         verdict = read_latest_verdict(results)
         verdict.reasons.append(

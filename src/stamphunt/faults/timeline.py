@@ -95,6 +95,8 @@ class Timeline:
         self.effective_count = 0  # of all events, those with `has_effect`
         self.wall_clock_anchors: list[WallClockAnchor] = []
         self.on_refresh: Callable[[Indexes], Awaitable[None]] | None = None
+        # Copies the archive's file to the other machines of a cluster.
+        self.share_archive: Callable[[], Awaitable[None]] | None = None
 
     async def load(self) -> None:
         """Continue from the last saved time, so that the clock never counts an outage."""
@@ -359,6 +361,8 @@ class Timeline:
         """Saving the totals commits the move. It may be cancelled, or crash, at any point."""
         archive, records = self._archive, self._list_records(events)
         byte_count = await write_records(self._archive_path, archive.byte_count, records)
+        if self.share_archive:
+            await self.share_archive()
         keys = archive.obsolete_keys + [self._entry_keys.pop(event.id, "") for event in events]
         for event in events:
             for table in self._events, self.times, self._settings, self._entry_versions:

@@ -17,7 +17,8 @@ from etcd3gw.client import Etcd3Client
 from etcd3gw.exceptions import Etcd3Exception
 
 from stamphunt.metadata.machine_changes import MachineChanges
-from stamphunt.metadata.store import Entry, MetadataUnavailableError
+from stamphunt.metadata.store import ABSENT, Entry, MetadataUnavailableError, TermEndedError
+from stamphunt.metadata.version_file import MetadataDamagedError
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.transport.credentials import AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE
 from stamphunt.transport.task_set import TaskSet
@@ -65,6 +66,11 @@ class EtcdStore:
         self._tasks = TaskSet()
         self._open_batch: list[_Change] = []
         self._last_batch_time = -math.inf
+        self._fence: tuple[str, int] | None = None
+
+    def set_fence(self, key: str, version: int) -> None:
+        """From now on, a change raises TermEndedError unless `key` still has `version`."""
+        self._fence = key, version
 
     async def get(self, key: str) -> Entry | None:
         reply = await self._read_range({"key": self._encode_key(key)})
@@ -99,7 +105,7 @@ class EtcdStore:
         await self._submit_change(key, 0, {"request_delete_range": {"key": self._encode_key(key)}})
 
     async def delete_prefix(self, prefix: str) -> None:
-        await self._post("/kv/deleterange", self._encode_range(prefix))
+        await self._commit_operations([{"request_delete_range": self._encode_range(prefix)}])
 
     async def run_compactions(self, interval_seconds: float = _COMPACTION_SECONDS) -> NoReturn:
         """Discard the revisions of earlier intervals, which etcd would otherwise keep forever."""
@@ -172,17 +178,23 @@ class EtcdStore:
                     change.version.set_exception(error)
 
     async def _commit_operations(self, operations: list[dict[str, Any]]) -> Any:
-        if (changes := self._changes) is None:
-            return await self._post("/kv/txn", {"success": operations})
-        version = changes.read_version()
-        transaction = {
-            "compare": [self._encode_comparison(changes.key, "GREATER", version - 1)],
-            "success": [*operations, {"request_put": self._encode_put(changes.key, b"")}],
-        }
+        changes, fence, version = self._changes, self._fence, ABSENT
+        transaction: dict[str, list[Any]] = {"compare": [], "success": [*operations]}
+        if changes:
+            version = changes.read_version()
+            transaction["compare"] += [self._encode_comparison(changes.key, "GREATER", version - 1)]
+            transaction["success"] += [{"request_put": self._encode_put(changes.key, b"")}]
+        if fence:
+            transaction["compare"] += [self._encode_comparison(fence[0], "EQUAL", fence[1])]
+            transaction["failure"] = [{"request_range": {"key": self._encode_key(fence[0])}}]
         reply = await self._post("/kv/txn", transaction)
         if not reply.get("succeeded"):
+            if fence:
+                _check_fence(*fence, self._decode_entries(reply["responses"][0]["response_range"]))
+            assert changes is not None
             raise changes.create_error(version)
-        await changes.record_version(int(reply["header"]["revision"]))
+        if changes:
+            await changes.record_version(int(reply["header"]["revision"]))
         return reply
 
     def _encode_comparison(self, key: str, result: str, version: int) -> dict[str, Any]:
@@ -230,6 +242,15 @@ class EtcdStore:
                 self._member_index = (member_index + 1) % len(self._clients)
                 errors.append(f"{client.base_url}: {getattr(error, 'detail_text', error)}")
         raise MetadataUnavailableError(f"an etcd request failed: {'; '.join(errors)}")
+
+
+def _check_fence(key: str, version: int, entries: dict[str, Entry]) -> None:
+    found_version = entries[key].version if key in entries else ABSENT
+    if found_version > version:
+        raise TermEndedError("another coordinator has taken over the run")
+    if found_version < version:
+        cause = f"it has lost changes: it lacks {version=} of {key=}"
+        raise MetadataDamagedError("the metadata store", cause)
 
 
 def _encode_value(key: str, value: bytes) -> bytes:

@@ -11,6 +11,10 @@ class MetadataUnavailableError(Exception):
     """The store did not answer. A change may or may not have been applied, now or later."""
 
 
+class TermEndedError(MetadataUnavailableError):
+    """Another coordinator holds the lease. The change was refused, and so is each later one."""
+
+
 class Entry(Struct, frozen=True, array_like=True):
     value: bytes  # at most 1,500 KiB after compression
     version: int  # positive; grows with every change of the key

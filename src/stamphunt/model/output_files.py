@@ -16,6 +16,7 @@ CLEANING_FILE = "cleaning"  # exists while `stamphunt clean` has not completed
 RESERVE_FILE = ".reserve"
 STATE_VERSION_FILE = "coordinator.version"
 HEARTBEAT_VERSION_FILE = "heartbeat.version"
+TERM_FILE = "term"  # the highest term of a coordinator that a cluster's machine has seen
 FINDINGS_FILE = "findings.jsonl"
 FINDINGS_TEXT_FILE = "findings.txt"  # only in a bundle
 FAULTS_FILE = "faults.jsonl"
@@ -28,6 +29,7 @@ STATE_FILES = (
     "metadata.version",
     STATE_VERSION_FILE,
     HEARTBEAT_VERSION_FILE,
+    TERM_FILE,
 )
 CLUSTER_LINK = "cluster.toml"
 REPLAY_FILE = "replay.toml"

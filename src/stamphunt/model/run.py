@@ -10,7 +10,8 @@ A node is a role and an index, such as server 2. It has one data directory and s
 | coordinator | `coordinator-0`                                                  |
 | metadata    | none: the store's metadata service is only a victim of faults    |
 
-Client K runs on client host `K % host_count`. Each machine runs one `agent-N`.
+Client K runs on client host `K % host_count`. Each machine runs one `agent-N`. On a cluster, the
+machine of history node N also runs the standby `coordinator-(N + 1)`.
 """
 
 from collections.abc import Mapping, Sequence

@@ -37,8 +37,12 @@ RESERVE_BYTES = 8 << 20
 _LOCK_TIMEOUT_SECONDS = 5.0
 
 
+def encode_json(value: object) -> bytes:
+    return json.format(json.encode(value)) + b"\n"
+
+
 def write_json(path: Path, value: object, durable: bool = True) -> None:
-    replace_file(path, json.format(json.encode(value)) + b"\n", durable)
+    replace_file(path, encode_json(value), durable)
 
 
 def write_spec(directory: Path, spec: RunSpec) -> None:

@@ -2,8 +2,9 @@
 
 A frame is a 16-byte header (body length, frame kind, request ID, type ID) and a MessagePack body.
 The type ID says how to decode the body: it names the method of a request, or the class of an error.
-The first frame from the connecting side must carry the token. A peer that sends anything else, a
-malformed frame or an oversized frame is logged and disconnected.
+The first frame from the connecting side must carry the token, and a coordinator's has its term as
+the type ID. A peer that sends anything else, a malformed frame or an oversized frame is logged and
+disconnected.
 """
 
 import asyncio
@@ -28,6 +29,8 @@ from stamphunt.transport.method import (
     Response,
     RpcError,
     RpcTimeoutError,
+    StaleTermError,
+    UnknownMethodError,
     get_error_type,
 )
 
@@ -90,6 +93,8 @@ class Connection(asyncio.Protocol):
     """Requests reach their handlers in the order in which they were sent."""
 
     node_id = 0  # of this process, for link faults; sent as the request ID of the first frame
+    term = 0  # of this process, if it coordinates a cluster
+    admit_term: Callable[[int], bool] | None = None  # decides each request of a peer with a term
 
     def __init__(self, handlers: Mapping[int, Handler], token: bytes, peer: str | None) -> None:
         """`peer` is the name of the process that was dialled, or None for an accepted socket."""
@@ -100,7 +105,7 @@ class Connection(asyncio.Protocol):
         self._chunks: list[bytes] = []
         self._buffered_bytes = 0
         self._required_bytes = HEADER.size
-        self._last_request_id = 0
+        self._last_request_id = self._peer_term = 0
         self._calls: dict[int, tuple[Receiver[Any], Method[Any, Any]]] = {}
         self._tasks: set[asyncio.Future[Any]] = set()
         self._close_callbacks: list[Callable[[], object]] = []
@@ -153,7 +158,7 @@ class Connection(asyncio.Protocol):
         tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 30)
         tcp.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         if self._authenticated:
-            header = HEADER.pack(len(self._token), HELLO, self.node_id, 0)
+            header = HEADER.pack(len(self._token), HELLO, self.node_id, self.term)
             self._transport.write(header + self._token)
         else:
             self.peer = str(transport.get_extra_info("peername"))
@@ -205,6 +210,7 @@ class Connection(asyncio.Protocol):
                     self._fail_call(request_id, get_error_type(type_id), reason)
                 else:
                     self._check_token(body)
+                    self._peer_term = type_id
             except DecodeError as error:
                 self._refuse_peer(f"malformed frame: {error}")
             offset = end
@@ -229,8 +235,11 @@ class Connection(asyncio.Protocol):
             self._refuse_peer("wrong credentials, or those of another run")
 
     def _handle_request(self, request_id: int | None, type_id: int, body: memoryview) -> None:
+        if self._peer_term and self.admit_term and not self.admit_term(self._peer_term):
+            self._send_error(request_id, StaleTermError(f"term {self._peer_term} has ended"))
+            return
         if (handler := self._handlers.get(type_id)) is None:
-            self._send_error(request_id, RemoteError(f"method {type_id:#x} is not served"))
+            self._send_error(request_id, UnknownMethodError(f"method {type_id:#x} is not served"))
             return
         method, function, takes_reply = handler
         REQUEST_COUNTS[method.name] += 1

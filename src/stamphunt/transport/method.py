@@ -38,6 +38,14 @@ class RemoteError(RpcError):
 _ERROR_TYPES: dict[int, type[RemoteError]] = {}
 
 
+class UnknownMethodError(RemoteError):
+    """The process has no handler for the method, or not yet."""
+
+
+class StaleTermError(RemoteError):
+    """The caller is a coordinator, and the process has seen a later term."""
+
+
 def get_error_type(type_id: int) -> type[RemoteError]:
     """Return the subclass with `type_id`, or RemoteError if this process has not imported it."""
     return _ERROR_TYPES.get(type_id, RemoteError)

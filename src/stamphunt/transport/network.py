@@ -68,6 +68,8 @@ class Network:
         self.endpoints = endpoints
         self.credentials = credentials
         self.links: LinkFilter | None = None  # only in a process of the store under test
+        self.term = 0  # this and the next are as in Connection
+        self.admit_term: Callable[[int], bool] | None = None
         self._source_host = source_host
         self._handlers: dict[int, Handler] = {}
         self._shared: dict[str, asyncio.Task[Connection]] = {}
@@ -179,8 +181,13 @@ class Network:
 
     def _create_connection(self, peer: str | None) -> Connection:
         if self.links is None:
-            return Connection(self._handlers, self.credentials.token, peer)
-        return FilteredConnection(self.links, self._handlers, self.credentials.token, peer)
+            connection = Connection(self._handlers, self.credentials.token, peer)
+        else:
+            connection = FilteredConnection(
+                self.links, self._handlers, self.credentials.token, peer
+            )
+        connection.term, connection.admit_term = self.term, self.admit_term
+        return connection
 
     def _get_tls_context(self, endpoint: Endpoint, server_side: bool) -> ssl.SSLContext | None:
         if is_loopback(endpoint.host):

@@ -5,8 +5,8 @@ from collections.abc import Callable
 
 from stamphunt.clock.machine import read_raw_time
 from stamphunt.model.placement_index import PlacementIndex
-from stamphunt.model.run import COORDINATOR
 from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.terms import call_coordinator
 from stamphunt.transport.method import RpcError
 from stamphunt.workload.held_blocks import HeldBlocks
 from stamphunt.workload.messages import (
@@ -68,7 +68,7 @@ class ControlLink:
                 status,
             )
             try:
-                reply = await context.network.call(COORDINATOR, SYNC, request, SYNC_TIMEOUT_SECONDS)
+                reply = await call_coordinator(context, SYNC, request, SYNC_TIMEOUT_SECONDS)
             except RpcError:
                 await asyncio.sleep(max(_MIN_RETRY_DELAY_SECONDS, 4 * min_interval))
                 continue

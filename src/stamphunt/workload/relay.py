@@ -16,8 +16,9 @@ from stamphunt.judge.ordering.encoder import BatchEncoder
 from stamphunt.model.output_files import get_spool_directory
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.records import RecordKind
-from stamphunt.model.run import COORDINATOR, RunSpec
+from stamphunt.model.run import RunSpec
 from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.terms import call_coordinator
 from stamphunt.transport.connection import Connection
 from stamphunt.transport.method import RpcError
 from stamphunt.workload.control_link import ControlLink
@@ -108,8 +109,8 @@ class Relay:
         network.register(LIST_SPOOLS, lambda *_: list(self._spools.by_writer))
         network.register(
             GET_FENCE_DELAYS,
-            lambda request, _: network.call(
-                COORDINATOR, GET_FENCE_DELAYS, request, _FENCE_QUERY_TIMEOUT_SECONDS
+            lambda request, _: call_coordinator(
+                context, GET_FENCE_DELAYS, request, _FENCE_QUERY_TIMEOUT_SECONDS
             ),
         )
         self._register_metrics()

@@ -37,6 +37,7 @@ from stamphunt.judge.files.entries import CallCounts, FaultSpans, ScriptEntry, S
 from stamphunt.judge.files.identity import SCRIPTS_PER_DIRECTORY
 from stamphunt.judge.files.log import ScriptCursor
 from stamphunt.judge.files.observations import UNKNOWN_FAULTS
+from stamphunt.metadata.store import MetadataStore
 from stamphunt.metadata.stored_value import StoredValue
 from stamphunt.model.accounting import Account, Accounting, UncheckedReason
 from stamphunt.model.obligations import UnobservedReason
@@ -79,6 +80,14 @@ class _ShardProgress(Struct):
         ]
 
 
+def _open_progress(metadata: MetadataStore, shard: int) -> StoredValue[_ShardProgress]:
+    return StoredValue(metadata, f"files/shards/{shard}", _ShardProgress)
+
+
+async def load_judged_position(metadata: MetadataStore, shard: int) -> int:
+    return (await _open_progress(metadata, shard).load_value()).cursor.position
+
+
 class ScriptShardAuditor:
     def __init__(
         self,
@@ -95,7 +104,7 @@ class ScriptShardAuditor:
         self._journal = journal
         self._queue = queue
         self._resolver = resolver
-        self._stored = StoredValue(context.metadata, f"files/shards/{shard}", _ShardProgress)
+        self._stored = _open_progress(context.metadata, shard)
         self._progress = _ShardProgress()
         self._is_loaded = False
         self._lock = asyncio.Lock()

@@ -10,8 +10,8 @@ from typing import NoReturn
 from msgspec import Struct, field
 
 from stamphunt.judge.files.entries import FaultSpans
-from stamphunt.model.run import COORDINATOR
 from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.terms import call_coordinator
 from stamphunt.transport.method import Method, RpcError
 from stamphunt.workload.messages import OverdueCalls
 
@@ -74,8 +74,8 @@ class ScriptControlLink:
             )
             sent_at = time.monotonic()
             with contextlib.suppress(RpcError):
-                self.control = await self._context.network.call(
-                    COORDINATOR, GET_SCRIPT_CONTROL, report, _LEASE_SECONDS
+                self.control = await call_coordinator(
+                    self._context, GET_SCRIPT_CONTROL, report, _LEASE_SECONDS
                 )
                 self._sent_at, self._received_at = sent_at, time.monotonic()
                 self._updated.set()
