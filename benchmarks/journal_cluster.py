@@ -24,6 +24,7 @@ import numpy as np
 import psutil
 import uvloop
 
+from stamphunt.clock.reference import run_reference_clock
 from stamphunt.deployment.cluster_file import COORDINATOR_MACHINE, load_cluster
 from stamphunt.deployment.machine import MachineRun, open_etcd
 from stamphunt.journal.catalog import Catalog
@@ -78,7 +79,7 @@ class Measurement:
             endpoints={
                 f"{kind}-{index}": Endpoint(item.address, item.port + offset)
                 for index, item in enumerate(nodes)
-                for kind, offset in [("journal", 2), ("judge", 4)]
+                for kind, offset in [("journal", 2), ("judge", 4), ("clock", 6)]
             },
         )
         self.run = MachineRun(
@@ -136,11 +137,15 @@ class Measurement:
 def serve_process(options, name):
     async def serve():
         context = Measurement(options).create_context(name)
-        is_judge = name.startswith("judge")
-        if is_judge:
-            warmup.load_kernels()
         asyncio.get_running_loop().call_soon(context.network.listen, name)
-        await (JudgeService(context).run() if is_judge else run_journal(context))
+        match name.partition("-")[0]:
+            case "judge":
+                warmup.load_kernels()
+                await JudgeService(context).run()
+            case "clock":
+                await run_reference_clock(context)
+            case "journal":
+                await run_journal(context)
 
     logging.basicConfig(level=logging.WARNING, format=f"{name}: %(message)s")
     uvloop.run(serve())
@@ -153,14 +158,14 @@ async def run_history_node(measurement):
         multiprocessing.get_context("spawn").Process(
             target=serve_process, args=(options, f"{kind}-{index}")
         )
-        for kind in ("journal", "judge")
+        for kind in ("journal", "judge", "clock")
     ]
     for process in processes:
         process.start()
     try:
         await measurement.publish_value("ready")
         await measurement.wait_for_values("start")
-        cores = await measurement.measure_cores([process.pid for process in processes])
+        cores = await measurement.measure_cores([process.pid for process in processes[:2]])
         await measurement.publish_value("node", cores)
         await measurement.wait_for_values("done")
     finally:

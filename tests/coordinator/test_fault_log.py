@@ -31,7 +31,7 @@ class LoggedMachines(Machines):
         self.epoch = 1
         self._appends = []
         self._loop = asyncio.get_running_loop()
-        network = self._create_context("judge", 0).network
+        network = self._create_context("clock", 0).network
         network.register(clock_protocol.READ_CLOCK, lambda *_: self._read_clock())
         network.register(clock_protocol.CONFIRM_EPOCH, lambda *_: self.epoch)
 

@@ -23,6 +23,7 @@ from stamphunt.audit.scanner.readback import serve_readback
 from stamphunt.audit.scanner.replica import serve_scanner
 from stamphunt.audit.warmup import load_kernels
 from stamphunt.audit.worker.service import AuditWorker
+from stamphunt.clock.reference import run_reference_clock
 from stamphunt.findings.collector import FindingCollector
 from stamphunt.findings.content_changes import ContentChangeFilter
 from stamphunt.journal.client import JournalClient
@@ -262,7 +263,7 @@ class AuditCluster:
         self._numbers = Counter()
         self._metadata = start_metadata_store(spec, directory)
         for name in spec.endpoints:
-            if name.partition("-")[0] in ("journal", "judge", "scanner", "bulk"):
+            if name.partition("-")[0] in ("journal", "judge", "clock", "scanner", "bulk"):
                 self.start_process(name)
         self.context = self.store.context = create_context(spec, "coordinator-0", directory)
         self.journal = JournalClient(self.context)
@@ -294,6 +295,8 @@ class AuditCluster:
             asyncio.get_running_loop().call_soon(context.network.listen, name)
             if role == "journal":
                 await run_journal(context)
+            elif role == "clock":
+                await run_reference_clock(context)
             elif role == "judge":
                 service = JudgeService(context)
                 serve_expected_trees(context, service)
@@ -431,6 +434,7 @@ async def start_cluster(
         ),
     )
     counts = {"journal": 3, "judge": 3, "scanner": server_count, "bulk": 2, "coordinator": 1}
+    counts["clock"] = counts["judge"]
     spec = create_spec(
         [f"{role}-{index}" for role, count in counts.items() for index in range(count)],
         scenario,

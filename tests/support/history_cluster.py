@@ -16,6 +16,7 @@ from msgspec import json
 from stamphunt.audit.expected.service import serve_expected_trees
 from stamphunt.audit.recheck.service import RecheckService
 from stamphunt.audit.worker.service import AuditWorker
+from stamphunt.clock.reference import run_reference_clock
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge import warmup
 from stamphunt.judge.client import HistoryClient
@@ -46,7 +47,8 @@ class HistoryCluster(JournalCluster):
 
     def __init__(self, directory, scenario=None, contract=None, settings=SMALL_SETTINGS):
         super().__init__(directory, NODE_COUNT)
-        names = [f"{kind}-{index}" for kind in ("journal", "judge") for index in self.indexes]
+        kinds = "journal", "judge", "clock"
+        names = [f"{kind}-{index}" for kind in kinds for index in self.indexes]
         scenario = scenario or Scenario(checker=CheckerSettings(checkpoint_interval=0.2))
         self.spec = create_spec(names, scenario, contract)
         self.judges = {}
@@ -209,7 +211,9 @@ async def run_judge(directory, name):
     AuditWorker(context)
     RecheckService(context, service)
     context.network.listen(name)
-    await service.run()
+    # The clock shares this process, so that every fault of a judge also hits it.
+    asyncio.get_running_loop().call_soon(context.network.listen, f"clock-{context.index}")
+    await asyncio.gather(service.run(), run_reference_clock(context))
 
 
 if __name__ == "__main__":

@@ -29,7 +29,7 @@ from tests.support.simulation.loop import Process, SimulatedLoop
 from tests.support.simulation.network import METADATA, Fabric, SimulatedMetadata, SimulatedNetwork
 
 HOST_COUNT = 3
-JUDGE_COUNT = 3
+NODE_COUNT = 3
 BLOCK_COUNT = 160
 BURST_INTERVAL_SECONDS = 0.05  # all hosts race on one block at each multiple of it
 TIMEOUT_SECONDS = 0.5
@@ -275,9 +275,9 @@ class OrderingSimulation:
         return task
 
     async def _run(self, seconds, has_faults):
-        for index in range(JUDGE_COUNT):
-            self._boot_machine(f"judge-{index}")
-            self._start_node(f"judge-{index}")
+        for index in range(NODE_COUNT):
+            self._boot_machine(f"clock-{index}")
+            self._start_node(f"clock-{index}")
         for index in range(HOST_COUNT):
             self._boot_machine(f"relay-{index}")
         self._hosts = [_Host(self, index) for index in range(HOST_COUNT)]

@@ -12,8 +12,8 @@ from collections import Counter, defaultdict
 import numpy as np
 from msgspec import structs
 
-from stamphunt.clock.machine import create_machine_clock, read_raw_time
-from stamphunt.clock.reference import ReferenceClock
+from stamphunt.clock.machine import read_raw_time
+from stamphunt.clock.reference import run_reference_clock
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.ordering import warmup as ordering_warmup
 from stamphunt.judge.ordering.entries import decode_entries
@@ -34,7 +34,7 @@ from stamphunt.workload.relay import Relay
 from stamphunt.workload.spool.revision import SHARED_MEMORY_DIRECTORY
 from tests.support.nodes import create_context, create_spec, start_metadata_store, wait_until
 
-CLOCK_PROCESS = "judge-0"
+CLOCK_PROCESS = "clock-0"
 FENCING_CONTRACT = Contract(
     consistency="linearizable", heal_window=1.0, late_write_window=1.0, confirms_fences=True
 )
@@ -216,9 +216,9 @@ class _ScriptedSession:
 class LoadHarness:
     def __init__(self, directory, scenario, contract):
         relays = [f"relay-{index}" for index in range(scenario.workload.host_count)]
-        # After a slow reply from CLOCK_PROCESS, a relay tries the other judges.
-        judges = [f"judge-{index}" for index in range(scenario.checker.node_count)]
-        self.spec = create_spec([COORDINATOR, *judges, *relays], scenario, contract, 6)
+        # After a slow reply from CLOCK_PROCESS, a relay tries the other clocks.
+        clocks = [f"clock-{index}" for index in range(scenario.checker.node_count)]
+        self.spec = create_spec([COORDINATOR, *clocks, *relays], scenario, contract, 6)
         self.held = np.zeros(0, np.int64)
         self.journal = ScriptedJournal()
         self.store = ScriptedStore()
@@ -244,7 +244,7 @@ class LoadHarness:
             self.controller = LoadController(context, self.cache, self.timeline, lambda: self.held)
             coroutine = self.controller.run()
         elif name == CLOCK_PROCESS:
-            coroutine = ReferenceClock(context, create_machine_clock(context, "checker")).run()
+            coroutine = run_reference_clock(context)
         elif name.startswith("relay"):
             self.relays[name] = Relay(context, self.journal.append)
             coroutine = self.relays[name].run()

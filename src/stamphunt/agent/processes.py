@@ -11,7 +11,7 @@ from stamphunt.targets.registry import list_store_services
 
 _CHECKER_KINDS: dict[Role, tuple[str, ...]] = {
     "coordinator": ("coordinator",),
-    "checker": ("journal", "judge"),
+    "checker": ("journal", "judge", "clock"),
     "server": ("scanner",),
     "client": ("relay", "bulk"),
 }

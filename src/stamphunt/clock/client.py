@@ -81,7 +81,7 @@ class ClockClient:
     async def _exchange_with_node(
         self, node: int, timeout: float, max_sample_count: int
     ) -> Exchange:
-        name = ProcessKind.JUDGE.get_name(node)
+        name = ProcessKind.CLOCK.get_name(node)
         limit = _SLOW_ROUND_TRIP_FACTOR * statistics.median(self._round_trips or [0])
         samples = [await self._read_sample(name, timeout)]
         while samples[-1][0].round_trip > limit and len(samples) < max_sample_count:

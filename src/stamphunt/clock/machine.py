@@ -2,6 +2,7 @@
 
 To test several machines' clocks on one machine, set STAMPHUNT_SIMULATED_CLOCKS to the path of a
 JSON file that maps process names, such as "relay-0" or "judge-1", to a `ClockSimulation`.
+A judge's entry also applies to the reference clock of its history node.
 """
 
 import os
@@ -14,6 +15,7 @@ from msgspec import Struct, json
 
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.roles import Role
 from stamphunt.runtime.context import NodeContext
 
@@ -70,10 +72,11 @@ NO_CLOCK = MachineClock(0)  # for a process that needs only reference times
 def create_machine_clock(context: NodeContext, role: Role) -> MachineClock:
     """Return the clock of `context`, a process of a node with `role`."""
     spec, path = context.spec, os.environ.get(SIMULATION_VARIABLE)
+    owner = ProcessKind.JUDGE.get_name(context.index) if role == "checker" else context.name
     simulation = None
     if path:
         simulations = json.decode(Path(path).read_bytes(), type=dict[str, ClockSimulation])
-        simulation = simulations.get(context.name)
+        simulation = simulations.get(owner)
     is_local = len(spec.machine_names) == 1
     resolution = time.clock_getres(time.CLOCK_MONOTONIC_RAW)
     if resolution > _MAX_RESOLUTION_SECONDS and not is_local:
@@ -83,6 +86,6 @@ def create_machine_clock(context: NodeContext, role: Role) -> MachineClock:
         )
     # Virtual machines that were restored from one snapshot have the same boot ID.
     machine_index = 0 if is_local else spec.machine_indexes[role][context.index]
-    name = f"{read_boot_id()} {machine_index} {context.name if simulation else ''}"
+    name = f"{read_boot_id()} {machine_index} {owner if simulation else ''}"
     clock_id = xxhash.xxh3_64_intdigest(name.encode()) >> 1 | 1
     return MachineClock(clock_id, is_local and not path, simulation)

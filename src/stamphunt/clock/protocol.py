@@ -1,4 +1,4 @@
-"""The RPC methods of the reference clock, which every judge process serves."""
+"""The RPC methods of the reference clock, which every `clock-N` serves."""
 
 from msgspec import Struct
 

@@ -13,7 +13,7 @@ from collections.abc import Awaitable
 from msgspec import msgpack, structs
 
 from stamphunt.clock import protocol as clock_protocol
-from stamphunt.clock.machine import NANOSECONDS_PER_SECOND, MachineClock
+from stamphunt.clock.machine import NANOSECONDS_PER_SECOND, MachineClock, create_machine_clock
 from stamphunt.clock.protocol import ClockEpoch, ClockReading
 from stamphunt.metadata.retry import retry_until_available
 from stamphunt.metadata.store import ABSENT, MetadataUnavailableError
@@ -83,7 +83,7 @@ class ReferenceClock:
             if epoch is not None and is_remote and may_forward:
                 with contextlib.suppress(RpcError):
                     return await self._context.network.call(
-                        ProcessKind.JUDGE.get_name(epoch.node),
+                        ProcessKind.CLOCK.get_name(epoch.node),
                         clock_protocol.READ_OWN_CLOCK,
                         None,
                         _PEER_TIMEOUT_SECONDS,
@@ -167,7 +167,7 @@ class ReferenceClock:
         context = self._context
         calls = [
             context.network.call(
-                ProcessKind.JUDGE.get_name(node),
+                ProcessKind.CLOCK.get_name(node),
                 clock_protocol.GET_KNOWN_EPOCH,
                 None,
                 _PEER_TIMEOUT_SECONDS,
@@ -178,6 +178,11 @@ class ReferenceClock:
         number: int = max([*await asyncio.gather(*calls), self._get_known_epoch()])
         self._is_reference &= number == self._get_known_epoch()
         return number
+
+
+async def run_reference_clock(context: NodeContext) -> None:
+    """The body of `clock-N`. Other work in its process would delay exchanges, and widen bounds."""
+    await ReferenceClock(context, create_machine_clock(context, "checker")).run()
 
 
 def create_successor(epoch: ClockEpoch | None, node: int, clock: MachineClock) -> ClockEpoch:

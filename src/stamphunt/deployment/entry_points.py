@@ -21,6 +21,7 @@ from stamphunt.audit.recheck.service import RecheckService
 from stamphunt.audit.scanner.readback import serve_readback
 from stamphunt.audit.scanner.replica import serve_scanner
 from stamphunt.audit.worker.service import AuditWorker
+from stamphunt.clock.reference import run_reference_clock
 from stamphunt.coordinator.coordinator import Coordinator
 from stamphunt.deployment.machine import MachineRun
 from stamphunt.faults.links.emulated import install_link_filter
@@ -141,6 +142,8 @@ async def _run_kind(run: MachineRun, process: Process, context: NodeContext, wri
             serve_metadata(context.network, SqliteStore(run.directory / METADATA_FILE))
         case "journal":
             await run_journal(context)
+        case "clock":
+            await run_reference_clock(context)
         case "judge":
             judges = JudgeService(context)
             serve_expected_trees(context, judges)

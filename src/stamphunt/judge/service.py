@@ -13,8 +13,6 @@ from functools import partial
 
 import numpy as np
 
-from stamphunt.clock.machine import create_machine_clock
-from stamphunt.clock.reference import ReferenceClock
 from stamphunt.journal.blobs import BlobStore
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge import protocol
@@ -62,7 +60,6 @@ class JudgeService:
         self.journal = JournalClient(context)
         self._blobs = BlobStore(context)
         self._scheduler = QueryScheduler()
-        self._clock = ReferenceClock(context, create_machine_clock(context, "checker"))
         self._followers: dict[int, ShardFollower] = {}
         self._tasks: dict[int, asyncio.Task[None]] = {}
         register = context.network.register
@@ -99,7 +96,6 @@ class JudgeService:
         sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
         async with asyncio.TaskGroup() as group:
             group.create_task(release_unused_memory())
-            group.create_task(self._clock.run())
             await self._follow_shards()
 
     async def _follow_shards(self) -> None:

@@ -9,6 +9,7 @@ class ProcessKind(StrEnum):
     AGENT = "agent"
     BULK = "bulk"
     CLIENT = "client"
+    CLOCK = "clock"
     COORDINATOR = "coordinator"
     FILES = "files"
     JOURNAL = "journal"

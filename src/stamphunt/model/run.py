@@ -5,7 +5,7 @@ A node is a role and an index, such as server 2. It has one data directory and s
 | Role        | Processes                                                        |
 |-------------|------------------------------------------------------------------|
 | server      | `scanner-N`, and the adapter's services, such as `server-N`      |
-| checker     | `journal-N`, `judge-N`                                           |
+| checker     | `journal-N`, `judge-N`, `clock-N`                                |
 | client      | `relay-N`, `bulk-N`, `client-K`, and the adapter's services      |
 | coordinator | `coordinator-0`                                                  |
 | metadata    | none: the store's metadata service is only a victim of faults    |
