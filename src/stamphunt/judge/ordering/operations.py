@@ -17,13 +17,20 @@ from stamphunt.judge.ordering.stage_state import (
     get_present_time,
     make_sort_key,
 )
+from stamphunt.model.arrays import BoolArray, Int64Array, RecordArray
+from stamphunt.model.content import SEQUENCE_BITS
 from stamphunt.model.layout import BLOCK_MASK
 from stamphunt.model.records import RecordKind
-from stamphunt.runtime.jit import subroutine
+from stamphunt.runtime.jit import kernel, subroutine
 
 # An abandoned read stays open in the judge this long, so that most late replies need no replay.
 # Meanwhile the judge keeps every version of its blocks.
 ABANDONED_READ_NANOSECONDS = 30_000_000_000
+_RUNNING_STATES = (
+    OperationState.PLANNED.value,
+    OperationState.WRITING.value,
+    OperationState.DROPPED.value,
+)
 
 
 @subroutine
@@ -110,17 +117,49 @@ def _find_operation(state: StageArrays, entry: np.void) -> int:
 
 
 @subroutine
+def _count_operation(state: StageArrays, operation: np.void, sign: int) -> None:
+    """Call it with -1 before `operation` leaves its state, and with 1 after it enters one."""
+    if operation["state"] <= OperationState.WRITING.value:
+        row = hash_table.find_row(state.writers, operation["key"] >> SEQUENCE_BITS)
+        state.open_write_counts[row] += sign
+    elif operation["state"] in UNREPORTED_STATES:
+        state.unreported_counts[operation["host"]] += sign * np.int64(operation["count"])
+
+
+@kernel
+def count_operations(state: StageArrays) -> None:
+    """Fill `open_write_counts` and `unreported_counts`, which are zero."""
+    for operation in state.operations:
+        if operation["key"]:
+            _count_operation(state, operation, 1)
+
+
+@kernel
+def find_unreported_writes(table: RecordArray, is_silent: BoolArray) -> Int64Array:
+    """Return the rows of the writes that may still run. `is_silent` selects their hosts."""
+    indexes, count = np.empty(len(table), np.int64), 0
+    for index, row in enumerate(table):
+        if row["key"] and row["state"] in _RUNNING_STATES and is_silent[row["host"]]:
+            indexes[count] = index
+            count += 1
+    return indexes[:count]
+
+
+@subroutine
 def _open_operation(state: StageArrays, operation: np.void, entry: np.void, host: int) -> None:
     operation["key"], operation["address"] = entry["operation"], entry["address"]
     operation["count"] = operation["remaining_count"] = entry["count"]
     operation["host"], operation["log_position"] = host, entry["log_position"]
     operation["begin"], operation["abandoned_at"] = 0, NEVER
-    operation["state"] = OperationState.PLANNED.value
+    is_write = entry["kind"] == RecordKind.WRITE_INTENT.value
+    operation["state"] = OperationState.PLANNED.value if is_write else OperationState.READING.value
     state.totals[0]["operation_count"] += 1
+    _count_operation(state, operation, 1)
 
 
 @subroutine
 def _close_operation(state: StageArrays, index: int) -> None:
+    _count_operation(state, state.operations[index], -1)
     hash_table.delete_row(state.operations, index)
     state.totals[0]["operation_count"] -= 1
 
@@ -170,7 +209,6 @@ def _abandon_read(state: StageArrays, read: np.void, time: int) -> None:
 @subroutine
 def _start_read(state: StageArrays, read: np.void, entry: np.void, host: int) -> None:
     _open_operation(state, read, entry, host)
-    read["state"] = OperationState.READING.value
     if entry["begin"] < state.totals[0]["watermark"]:
         read["begin"], read["abandoned_at"] = entry["begin"], 0  # the judge never opens it
     else:
@@ -226,11 +264,14 @@ def end_unreported(
             operation["begin"] = state.totals[0]["watermark"]
             sort_key = make_sort_key(operation["begin"], False)
             add_event(state, RecordKind.WRITE_INTENT.value, key, operation, sort_key)
+        _count_operation(state, operation, -1)
         if is_dropped:
             operation["state"] = OperationState.DROPPED.value
-            return
-        add_event(state, RecordKind.WRITE_UNKNOWN.value, key, operation, make_sort_key(now, True))
-        operation["state"] = OperationState.UNREPORTED.value
+        else:
+            sort_key = make_sort_key(now, True)
+            add_event(state, RecordKind.WRITE_UNKNOWN.value, key, operation, sort_key)
+            operation["state"] = OperationState.UNREPORTED.value
+        _count_operation(state, operation, 1)
 
 
 @subroutine

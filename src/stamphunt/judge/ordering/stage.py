@@ -7,20 +7,21 @@ import numpy as np
 import zstandard
 from msgspec import Struct, msgpack
 
-from stamphunt.judge.ordering import hash_table, ingestion, sorting, stage_state
+from stamphunt.judge.ordering import hash_table, ingestion, operations, sorting, stage_state
 from stamphunt.judge.ordering.batch_format import MAX_BATCH_ENTRIES, view_log
 from stamphunt.judge.ordering.corrections import EventCorrections
 from stamphunt.judge.ordering.entries import ENTRY_DTYPE
 from stamphunt.judge.ordering.rows import concatenate_rows, decode_rows, resize_rows, select_rows
 from stamphunt.judge.ordering.sorting import OrderedRecords
-from stamphunt.judge.ordering.stage_state import OperationState, StageArrays
+from stamphunt.judge.ordering.stage_state import StageArrays
 from stamphunt.judge.protocol import OrderingStatus
 from stamphunt.judge.results import JudgeCounts
 from stamphunt.model.arrays import Int64Array, RecordArray
-from stamphunt.model.content import SEQUENCE_BITS
 from stamphunt.model.histogram import create_histogram
 from stamphunt.model.layout import Layout
 from stamphunt.model.records import RECORD_DTYPE, RecordKind
+
+_NO_COUNTS = np.zeros(0, np.int64)
 
 
 class _StageCheckpoint(Struct, kw_only=True):
@@ -57,7 +58,10 @@ class OrderingStage:
             events=np.zeros(0, stage_state.EVENT_DTYPE),
             late=np.zeros(0, stage_state.CORRECTION_DTYPE),
             blind_interval_histogram=create_histogram(),
+            open_write_counts=_NO_COUNTS,
+            unreported_counts=_NO_COUNTS,
         )
+        self._count_operations()
         self._arrays.totals["watermark"] = log_position
         self._arrays.totals["region_blocks"] = layout.region_blocks
 
@@ -65,7 +69,7 @@ class OrderingStage:
     def decode_checkpoint(cls, layout: Layout, data: bytes) -> "OrderingStage":
         saved = msgpack.decode(zstandard.decompress(data), type=_StageCheckpoint)
         writers = decode_rows(saved.writers, stage_state.WRITER_DTYPE)
-        operations = decode_rows(saved.operations, stage_state.OPERATION_DTYPE)
+        rows = decode_rows(saved.operations, stage_state.OPERATION_DTYPE)
         totals = saved.totals.ljust(stage_state.TOTALS_DTYPE.itemsize, b"\0")
         stage = cls(layout, saved.log_position)
         stage.position, stage._next_position = saved.position, saved.next_position
@@ -76,12 +80,15 @@ class OrderingStage:
             totals=decode_rows(totals, stage_state.TOTALS_DTYPE),
             hosts=decode_rows(saved.hosts, stage_state.HOST_DTYPE),
             writers=hash_table.create_table(writers, len(writers)),
-            operations=hash_table.create_table(operations, len(operations)),
+            operations=hash_table.create_table(rows, len(rows)),
             events=decode_rows(saved.events, stage_state.EVENT_DTYPE),
             late=decode_rows(saved.corrections, stage_state.CORRECTION_DTYPE),
             blind_interval_histogram=np.array(saved.blind_interval_histogram, np.int64),
+            open_write_counts=_NO_COUNTS,
+            unreported_counts=_NO_COUNTS,
         )
         stage._arrays.totals["late_count"] = len(stage._arrays.late)
+        stage._count_operations()
         return stage
 
     def encode_checkpoint(self) -> bytes:
@@ -197,10 +204,7 @@ class OrderingStage:
 
     def get_open_writers(self) -> Int64Array:
         """Return the writers with a write that has an intent and no outcome."""
-        operations = self._arrays.operations
-        keys = operations["key"][operations["state"] <= OperationState.WRITING.value]
-        writers: Int64Array = np.unique(keys[keys > 0] >> SEQUENCE_BITS)
-        return writers
+        return np.sort(self._arrays.writers["key"][self._arrays.open_write_counts > 0])
 
     def list_waiting_acknowledgements(self, position: int) -> RecordArray:
         """Return the rows of EVENT_DTYPE for unreleased acknowledgements before `position`."""
@@ -213,17 +217,13 @@ class OrderingStage:
 
         Those are the dropped hosts, and the hosts whose watermark is before `position`.
         """
-        hosts, operations = self._arrays.hosts, self._arrays.operations
+        hosts, table = self._arrays.hosts, self._arrays.operations
         if not (is_silent := (hosts["watermark"] < position) | (hosts["is_active"] == 0)).any():
-            return operations[:0]
-        rows = hash_table.get_rows(operations)
-        states = OperationState.PLANNED, OperationState.WRITING, OperationState.DROPPED
-        return select_rows(rows, np.isin(rows["state"], states) & is_silent[rows["host"]])
+            return table[:0]
+        return table.take(operations.find_unreported_writes(table, is_silent))
 
     def get_status(self) -> OrderingStatus:
-        operations = self._arrays.operations
-        rows = operations[np.isin(operations["state"], stage_state.UNREPORTED_STATES)]
-        counts = np.bincount(rows["host"], rows["count"] * (rows["key"] > 0)).astype(np.int64)
+        counts = self._arrays.unreported_counts
         return OrderingStatus(
             operations_without_outcome=int(counts.sum()),
             without_outcome_by_host={
@@ -263,6 +263,15 @@ class OrderingStage:
             events=resize_rows(arrays.events, self._get_total("event_count"), event_count),
             late=resize_rows(arrays.late, late_count, late_count + 2 * MAX_BATCH_ENTRIES),
         )
+        if new_host_count or self._arrays.writers is not arrays.writers:
+            self._count_operations()
+
+    def _count_operations(self) -> None:
+        self._arrays = self._arrays._replace(
+            open_write_counts=np.zeros(len(self._arrays.writers), np.int64),
+            unreported_counts=np.zeros(len(self._arrays.hosts), np.int64),
+        )
+        operations.count_operations(self._arrays)
 
     def _release_events(self) -> OrderedRecords:
         arrays, event_count = self._arrays, self._get_total("event_count")

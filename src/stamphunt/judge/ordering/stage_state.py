@@ -99,6 +99,9 @@ class StageArrays(NamedTuple):
     events: RecordArray  # not released yet, in log order
     late: RecordArray  # rows of CORRECTION_DTYPE that are not replayed yet
     blind_interval_histogram: Int64Array
+    # Sums over `operations`, so that a status query need not scan them. Checkpoints omit them.
+    open_write_counts: Int64Array  # of planned and running writes, by row of `writers`
+    unreported_counts: Int64Array  # of the blocks of writes in UNREPORTED_STATES, by host
 
 
 @subroutine

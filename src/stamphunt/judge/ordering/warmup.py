@@ -3,9 +3,11 @@
 import numpy as np
 
 from stamphunt.clock.client import Exchange
+from stamphunt.judge.ordering import operations
 from stamphunt.judge.ordering.entries import decode_entries
 from stamphunt.judge.ordering.host_timeline import HostTimeline
 from stamphunt.judge.ordering.stage import OrderingStage
+from stamphunt.judge.ordering.stage_state import OPERATION_DTYPE
 from stamphunt.model.content import FIRST_CLIENT_WRITER, make_stamp
 from stamphunt.model.layout import Layout
 from stamphunt.model.records import TIMED_RECORD_DTYPE, RecordKind
@@ -24,4 +26,5 @@ def load_kernels(layout: Layout) -> None:
     stage = OrderingStage(layout)
     stage.order_records(batch)
     stage.order_records(timeline.encode_watermark(scanned_at=0, is_last=True))
+    operations.find_unreported_writes(np.zeros(1, OPERATION_DTYPE), np.ones(1, np.bool_))
     decode_entries(batch, 0)
