@@ -6,6 +6,7 @@ from msgspec import structs
 
 from stamphunt.findings.failed_calls import list_call_shortfalls
 from stamphunt.findings.file_verdict import describe_tested_operations, list_file_shortfalls
+from stamphunt.findings.unobserved_calls import describe_unobserved_calls
 from stamphunt.model.accounting import UncheckedReason
 from stamphunt.model.evidence import (
     FaultEvidence,
@@ -59,6 +60,7 @@ def decide_verdict(spec: RunSpec, evidence: RunEvidence) -> tuple[Outcome, list[
     reasons = reasons or _list_absent_parts(spec, evidence)
     notes = list_notes(spec, evidence)
     if not reasons:
+        notes = [*describe_unobserved_calls(evidence), *notes]
         return "pass", [_describe_pass(spec, evidence, len(findings) < len(groups)), *notes]
     if findings:
         return "fail", reasons + notes
