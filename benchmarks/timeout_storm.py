@@ -21,7 +21,6 @@ from stamphunt.archive.saved_shard import open_saved_run
 from stamphunt.clock.client import Exchange
 from stamphunt.clock.reference import FIRST_REFERENCE_TIME
 from stamphunt.judge import warmup
-from stamphunt.judge.heal.consumer import HealConsumer
 from stamphunt.judge.heal.records import ObservationPeriod
 from stamphunt.judge.ordering.batch_format import view_log
 from stamphunt.judge.ordering.host_timeline import HostTimeline
@@ -111,8 +110,6 @@ def split_log(log):
 
 async def measure_judge(judge):
     ordered = judge.ordered
-    if not ordered.message_consumers:
-        HealConsumer(ordered)
     finished_at, durations, status_seconds, lags = 0.0, [], 0.0, []
     for length, arrival in zip(*split_log(judge.log), strict=True):
         started_at = time.process_time()
