@@ -5,6 +5,7 @@ with Zipf 1.1, and for 60 of 100 s every call times out after 5 s. It has no rep
 With a directory, the log is shard 0 of that saved run.
 
 The judge and the heal rule get one batch per 0.1 s of the hosts' time, and a status query after it.
+They write a checkpoint every 30 s.
 The lag is computed from CPU time: it is that of a judge with a core of its own.
 """
 
@@ -38,7 +39,7 @@ HOST_COUNT, CLIENTS_PER_HOST, FIRST_WRITER = 100, 25, 2
 CALL_INTERVAL, SHIPPING_INTERVAL, TIMEOUT = SECOND // 10_000, SECOND // 4, 5 * SECOND
 LOAD_TIMES = range(FIRST_REFERENCE_TIME + TIMEOUT, FIRST_REFERENCE_TIME + 105 * SECOND)
 STORM_TIMES = range(LOAD_TIMES.start + 15 * SECOND, LOAD_TIMES.start + 75 * SECOND)
-BATCH_SECONDS = 0.1
+BATCH_SECONDS, CHECKPOINT_SECONDS = 0.1, 30
 
 
 def generate_records():
@@ -110,6 +111,7 @@ def split_log(log):
 
 async def measure_judge(judge):
     ordered = judge.ordered
+    checkpoint_durations = []
     finished_at, durations, status_seconds, lags = 0.0, [], 0.0, []
     for length, arrival in zip(*split_log(judge.log), strict=True):
         started_at = time.process_time()
@@ -118,6 +120,10 @@ async def measure_judge(judge):
         ordered.get_ordering_status()
         ordered.get_unsettled_writers()
         status_seconds += time.process_time() - applied_at
+        if arrival // CHECKPOINT_SECONDS > len(checkpoint_durations):
+            captured_at = time.process_time()
+            judge.shard_judge.snapshots.capture_state(ordered, judge.shard_judge.heal)
+            checkpoint_durations.append(round(time.process_time() - captured_at, 3))
         durations.append(time.process_time() - started_at)
         finished_at = max(finished_at, arrival) + durations[-1]
         lags.append(finished_at - arrival)
@@ -126,7 +132,7 @@ async def measure_judge(judge):
         "violations": len(judge.violations),
         "cpu_seconds": round(sum(durations), 2),
         "status_cpu_seconds": round(status_seconds, 2),
-        "max_batch_seconds": round(max(durations), 3),
+        "checkpoint_cpu_seconds": checkpoint_durations,
         "lag_p99_seconds": round(float(np.percentile(lags, 99)), 3),
     }
 
