@@ -1,6 +1,6 @@
 # A wrong reply is lost with its client machine (J6)
 
-**Open** for a machine that never returns. Found by a model, from reading this journal.
+**Counted** for a machine that never returns. Found by a model, from reading this journal.
 
 **How it shows.** A client receives corrupt bytes, and its machine is lost before the relay has sent the result. The run
 passes, with a warning and the exemption `client_host_lost`. The same used to happen to scripted files when only the
@@ -17,5 +17,8 @@ or for a machine that is cut off before it is lost. Such a reply is one more rea
 is still found by the audit.
 
 **Tests.** `test_corrupt_reply_that_is_still_spooled_when_its_host_is_killed_fails` in
-tests/coordinator/test_simulated_known_limits.py passes if the host returns, and is expected to fail if it does not.
+tests/coordinator/test_simulated_known_limits.py covers a host that returns. Its case `forever` demanded `fail` of one of two equal
+twins. `test_spooled_reply_of_a_lost_host_is_unobserved_whether_it_is_corrupt_or_not` replaces it: both pass, and the verdict's second
+line says that the host's last calls are unobserved. It counts the planned writes, because a read has no record before its call. So
+`min_load_fraction` is the only limit, and a load without writes has none.
 `test_reply_survives_a_kill_during_a_journal_outage` in test_simulated_files.py covers the spool of scripted files.

@@ -13,8 +13,9 @@ With the tester's script, a lost link now gives 18 of 18 findings, and a paused 
 **Cost.** The assumption that the offset does not change and change back now spans the outage. A false finding needs both the
 host's and the reference's clocks to stop during it, equally long within 24 ms and a round trip.
 
-**Still open.** Longer outages keep causal bounds, because that tolerance grows with the gap. So does an outage during which the
+**Counted.** Longer outages keep causal bounds, because that tolerance grows with the gap. So does an outage during which the
 reference fails over or a clock steps: the two exchanges then say nothing about the offset between them.
 
 **Tests.** tests/judge/ordering/test_exchange_gaps.py covers both directions. `test_stale_read_during_a_long_disconnection_is_reported`
-is expected to fail. `test_bounds_across_missed_exchanges_count_as_wide` now uses a gap of 121 s instead of 5 s.
+demanded a finding for one of two twins whose logs are equal byte for byte. `test_read_during_a_long_disconnection_is_unobserved` replaces it:
+in both, the verdict's second line counts the read as unobserved, and beyond `min_narrow_bound_fraction` the run cannot pass. `test_bounds_across_missed_exchanges_count_as_wide` now uses a gap of 121 s instead of 5 s.

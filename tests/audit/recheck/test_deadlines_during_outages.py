@@ -199,13 +199,7 @@ def test_stale_file_of_a_moved_copy_is_no_finding_after_a_placement_outage(has_v
     assert report.outcome == "pass", report
 
 
-@pytest.mark.parametrize(
-    "action",
-    [
-        "pause",
-        pytest.param("judge_outage", marks=mark_open_defect("no judge, so no generation")),
-    ],
-)
+@pytest.mark.parametrize("action", ["pause", "judge_outage"])
 def test_deadline_of_a_write_is_enforced_while_no_judge_has_its_shard(action):
     faults = [TimedFault("load", 2.0, action, "judge-0")]
     assert_failed(run_with_stale_copy(faults, 2.0))
