@@ -37,7 +37,6 @@ SCENARIO = {
         for limits in (
             {"max_staleness": "10s"},
             {"pattern": "The two writes overlapped"},  # a stale read gives them the wrong order
-            {"fault_location": "read_path", "max_count": 50},  # the closing probes have no times
         )
     ],
     "workload": {

@@ -218,3 +218,25 @@ def test_read_of_an_overlapping_unknown_write_proves_no_loss(
     refine_finding(finding)
     expected = ("stale_read", "unknown") if is_overlapping else (kind, "stored_bytes")
     assert (finding.kind, finding.fault_location) == expected
+
+
+def test_equal_replicas_are_no_mismatch_if_only_a_read_says_that_they_are_old():
+    writes = [make_write(OLD, 1, 3), make_write(NEW, 2, 4)]
+    finding = investigate_read([STALE, ("overwritten", OLD)], writes)
+    finding.kind, finding.source, finding.may_be_lost = FindingKind.REPLICA_MISMATCH, "audit", False
+    refine_finding(finding)
+    assert get_statement(finding) == ("stale_read", "unknown", True)
+
+
+@pytest.mark.parametrize(("read_clock", "expected_seconds"), [("a", 2.0), ("b", None)])
+def test_staleness_omits_the_jump_between_two_clock_epochs(read_clock, expected_seconds):
+    timing = OperationTiming(
+        clock_id="a", issued_at=0, causal_begin=0, begin_epoch=0, issued_unix_seconds=0
+    )
+    write_timing = structs.replace(timing, completed_at=10**9, end_epoch=0)
+    read_timing = structs.replace(timing, clock_id=read_clock, issued_at=3 * 10**9, begin_epoch=1)
+    read = Operation(
+        type="read", writer=3, sequence=1, begin=10, end=20, outcome="returned", timing=read_timing
+    )
+    operations = [WRITES[0], make_write(NEW, 3, 4, timing=write_timing), read]
+    assert investigate_read([CURRENT], operations).staleness_seconds == expected_seconds

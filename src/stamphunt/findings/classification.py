@@ -3,6 +3,11 @@
 import math
 from typing import Literal
 
+from stamphunt.findings.staleness import (
+    compute_ordering_staleness,
+    compute_own_staleness,
+    compute_staleness,
+)
 from stamphunt.findings.violations import DEFECT_DESCRIPTIONS, describe_stamp
 from stamphunt.judge.ordering.proof import compute_order_proof
 from stamphunt.model.content import (
@@ -13,6 +18,7 @@ from stamphunt.model.content import (
     split_stamp,
 )
 from stamphunt.model.findings import (
+    READ_ORDERED_KINDS,
     STALE_KINDS,
     WRONG_REPLICA_STATES,
     Finding,
@@ -130,16 +136,29 @@ def refine_finding(finding: Finding) -> None:
         )
     elif kind in _OLDER_CONTENT_KINDS and (explanation := _explain_order_by_reads(finding)):
         finding.fault_location = "unknown"
-        if kind == FindingKind.LOST_WRITE or finding.may_be_lost:
+        if kind == FindingKind.LOST_WRITE or finding.may_be_lost or _has_equal_replicas(finding):
             finding.kind, finding.may_be_lost = FindingKind.STALE_READ, True
         if finding.kind == FindingKind.STALE_READ and finding.may_be_lost:
-            finding.ordering_staleness_seconds = _compute_ordering_staleness(finding)
+            finding.ordering_staleness_seconds = compute_ordering_staleness(finding)
     elif finding.may_be_lost:
         explanation = " The replicas do not show whether the newer content was stored."
     elif kind == FindingKind.REFUSED_WRITE_APPLIED:
         explanation += _explain_refused_request(finding)
+    if kind in READ_ORDERED_KINDS:
+        explanation += _set_alternative_staleness(finding)
+    elif finding.source == "read_back" and _has_only_a_stale_reply(finding):
+        expected = [make_stamp(item.writer, item.sequence) for item in finding.expected_stamps]
+        finding.staleness_seconds = compute_staleness(
+            finding.operations, finding.content, expected, finding.position
+        )
     explanation += _explain_clock_assumption(finding)
     finding.summary = (finding.summary or _summarize_audit_finding(finding)) + explanation
+
+
+def _has_only_a_stale_reply(finding: Finding) -> bool:
+    """Old content that is stored lasts beyond the read, so no staleness limits it."""
+    is_stored = finding.may_be_lost or bool(finding.list_wrong_servers())
+    return finding.kind == FindingKind.STALE_READ and not is_stored
 
 
 def _refine_kind(finding: Finding) -> FindingKind:
@@ -254,13 +273,38 @@ def _explain_order_by_reads(finding: Finding) -> str:
     return ""
 
 
-def _compute_ordering_staleness(finding: Finding) -> float | None:
-    """Count from the found write's acknowledgement to the last read of an expected content."""
-    write = _find_write(finding.operations, finding.content)
-    begins = [item.begin for item in finding.operations if item.returned in finding.expected_stamps]
-    if not (write and write.timing and write.outcome == "acknowledged" and write.end and begins):
-        return None
-    return max(max(begins) - write.end, 0) / 1e9
+def _set_alternative_staleness(finding: Finding) -> str:
+    """Record whether a stale read could explain a late or reverted write, and return a sentence."""
+    states = {replica.state for replica in finding.replicas}
+    earlier = own = None
+    if "correct" not in states and _may_follow_expected_writes(finding):
+        earlier = compute_ordering_staleness(finding)
+    if finding.source != "audit" and states != {"wrong"}:
+        own = compute_own_staleness(finding)
+    candidates = [item for item in (earlier, own) if item is not None]
+    finding.ordering_staleness_seconds = min(candidates, default=None)
+    if earlier is None or finding.kind != FindingKind.LATE_WRITE:
+        return ""
+    return " Or it landed in time, and an earlier read was stale."
+
+
+def _may_follow_expected_writes(finding: Finding) -> bool:
+    """Return whether only reads say that the found stamp's write was not the last to land."""
+    if (write := _find_write(finding.operations, finding.content)) is None:
+        return False
+    end = _get_landing_limit(write)
+    return not _is_replaced(finding, write) and not any(
+        item.begin >= end
+        for item in finding.operations
+        if item.type == "write"
+        if any(read.returned == Stamp(item.writer, item.sequence) for read in finding.operations)
+    )
+
+
+def _has_equal_replicas(finding: Finding) -> bool:
+    return len(finding.replicas) > 1 and all(
+        replica.content == finding.content for replica in finding.replicas
+    )
 
 
 def _prove_read_before_write(finding: Finding) -> OrderProof | None:
@@ -299,16 +343,27 @@ def _is_ordered_by_reads(finding: Finding) -> bool:
     write = _find_write(finding.operations, finding.content)
     if write is None:
         return False
+    end = _get_landing_limit(write)
+    others = (item for item in finding.operations if item.type == "write" and item is not write)
+    return not _is_replaced(finding, write) and any(item.begin < end for item in others)
+
+
+def _get_landing_limit(write: Operation) -> float:
+    """Return the position after which `write` may not take effect."""
     ends = [write.fence, write.end if write.outcome == "acknowledged" else None]
-    end = min((position for position in ends if position is not None), default=math.inf)
+    return min((position for position in ends if position is not None), default=math.inf)
+
+
+def _is_replaced(finding: Finding, write: Operation) -> bool:
+    """Return whether a whole acknowledged write lies between `write` and the observation."""
     read = next(filter(finding.is_violating_read, finding.operations), None)
     observed_at = read.begin if read else finding.position  # a later write has replaced nothing yet
-    others = [item for item in finding.operations if item.type == "write" and item is not write]
-    is_replaced = any(
+    end = _get_landing_limit(write)
+    return any(
         item.outcome == "acknowledged" and item.begin >= end and (item.end or 0) < observed_at
-        for item in others
+        for item in finding.operations
+        if item is not write
     )
-    return not is_replaced and any(item.begin < end for item in others)
 
 
 def _explain_refused_request(finding: Finding) -> str:

@@ -1,10 +1,10 @@
 """Turns a violation into a finding, as far as the history alone can."""
 
-import math
 from collections.abc import Sequence
 
 import numpy as np
 
+from stamphunt.findings.staleness import compute_staleness
 from stamphunt.judge.operation_index.assembly import decode_stamp
 from stamphunt.judge.ordering.proof import compute_order_proof
 from stamphunt.judge.results import Violation
@@ -106,6 +106,10 @@ def build_finding(
     if violation.kind in FILE_KINDS:
         summary = summarize_file_defect(layout, address, content)
     read = _find_violating_read(violation, operations)
+    staleness = None
+    if content >= 0 and violation.read_begin >= 0:
+        witnesses = [violation.witness]
+        staleness = compute_staleness(operations, content, witnesses, violation.read_begin, read)
     return Finding(
         kind=_get_proven_kind(violation),
         may_be_lost=violation.kind == FindingKind.LOST_WRITE,
@@ -117,7 +121,7 @@ def build_finding(
         replicas=[],
         summary=summary,
         source="read",
-        staleness_seconds=_compute_staleness(violation, operations),
+        staleness_seconds=staleness,
         found_size=decode_file_size(content),
         first_wrong_byte=first_wrong_byte,
         operations=_add_violating_read(violation, operations),
@@ -151,23 +155,6 @@ def _find_proven_witness(
         if proof := compute_order_proof(operations, [content, stamp, violation.reader]):
             return stamp, proof
     return witness, None
-
-
-def _compute_staleness(violation: Violation, operations: Sequence[Operation]) -> float | None:
-    """Count from the first acknowledgement of a write that replaced the content that was read."""
-    if violation.content < 0 or violation.read_begin < 0:
-        return None
-    writes = {
-        make_stamp(item.writer, item.sequence): item for item in operations if item.type == "write"
-    }
-    found = writes.get(violation.content)
-    ends = [
-        item.end
-        for stamp, item in writes.items()
-        if item.timing and item.outcome == "acknowledged" and item.end is not None
-        if stamp == violation.witness or found is None or item.begin > (found.end or math.inf)
-    ]
-    return max(violation.read_begin - min(ends), 0) / 1e9 if ends else None
 
 
 def _find_violating_read(violation: Violation, operations: Sequence[Operation]) -> Operation | None:

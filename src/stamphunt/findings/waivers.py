@@ -5,8 +5,10 @@ from collections.abc import Iterable, Iterator, Mapping
 from enum import IntEnum
 from typing import NamedTuple
 
+from msgspec import structs
+
 from stamphunt.findings.table import FindingFacts
-from stamphunt.model.findings import FindingKind
+from stamphunt.model.findings import READ_ORDERED_KINDS, FindingKind
 from stamphunt.model.scenario import Waiver
 
 
@@ -35,6 +37,10 @@ class WaiverSet:
         best = self._match_kind(facts.kind, facts)
         if any(self._match_kind(other, facts).state for other in facts.other_kinds):
             return best._replace(state=max(best.state, WaiverState.UNCLASSIFIED))
+        if best.state == WaiverState.UNWAIVED and (stale_read := _assume_stale_read(facts)):
+            match = self._match_kind(stale_read.kind, stale_read)
+            if match.state == WaiverState.WAIVED:
+                return match._replace(state=WaiverState.UNCLASSIFIED)
         return best
 
     def _match_kind(self, kind: FindingKind, facts: FindingFacts) -> WaiverMatch:
@@ -65,6 +71,18 @@ class WaiverSet:
         return None
 
 
+def _assume_stale_read(facts: FindingFacts) -> FindingFacts | None:
+    """Return the facts of the stale read that could explain a late or reverted write."""
+    if facts.kind not in READ_ORDERED_KINDS or facts.ordering_staleness_seconds is None:
+        return None
+    signature = structs.replace(
+        facts.signature, kind=FindingKind.STALE_READ, source="read", fault_location="read_path"
+    )
+    return structs.replace(
+        facts, signature=signature, staleness_seconds=facts.ordering_staleness_seconds
+    )
+
+
 def _check_limits(waiver: Waiver, facts: FindingFacts) -> Iterator[bool | None]:
     """Yield whether the finding is within each limit of `waiver`, or None if that is unknown."""
     if waiver.action is not None:
@@ -77,13 +95,10 @@ def _check_limits(waiver: Waiver, facts: FindingFacts) -> Iterator[bool | None]:
         yield is_match or (False if facts.is_text_complete else None)
     if waiver.max_staleness is not None:
         staleness = facts.ordering_staleness_seconds
-        if (
-            waiver.kind == facts.kind
-            and staleness is not None
-            and staleness <= waiver.max_staleness
-        ):
+        is_reordered = waiver.kind == facts.kind == FindingKind.STALE_READ
+        if is_reordered and staleness is not None and staleness <= waiver.max_staleness:
             return  # `other_kinds` has the alternative, which is a loss
-        staleness = facts.staleness_seconds
-        yield facts.source == "read" and (
-            None if staleness is None else staleness <= waiver.max_staleness
-        )
+        if facts.source != "audit" and facts.staleness_seconds is not None:
+            yield facts.staleness_seconds <= waiver.max_staleness
+        else:
+            yield None if facts.source == "read" else False

@@ -2,7 +2,8 @@
 
 from collections.abc import Iterable
 from enum import StrEnum
-from typing import Literal
+from itertools import product
+from typing import Literal, get_args
 
 from msgspec import Struct
 
@@ -37,6 +38,8 @@ FaultLocation = Literal["stored_bytes", "read_path", "unknown"]
 # Valid content that is illegal has one of the first kinds, unless its write explains it better.
 STALE_KINDS = (FindingKind.LOST_WRITE, FindingKind.STALE_READ, FindingKind.REPLICA_MISMATCH)
 WRITE_KINDS = (FindingKind.REFUSED_WRITE_APPLIED, FindingKind.LATE_WRITE)
+# A stale read can be mistaken for these, or make a correct read or copy look like them.
+READ_ORDERED_KINDS = (FindingKind.LATE_WRITE, FindingKind.REVERTED_WRITE)
 # These concern a whole file. The block of such a finding is where it was noticed.
 FILE_KINDS = (FindingKind.WRONG_SIZE, FindingKind.MISSING_FILE)
 
@@ -143,7 +146,7 @@ class Finding(Struct, kw_only=True):
     may_be_lost: bool = False  # no replica was seen to hold the newer content, but one may
     # Of a client's read of old content: for how long it had been replaced when the read began.
     staleness_seconds: float | None = None
-    # If only earlier reads say that the stored content is old: how stale they were if it is not.
+    # If a stale read could explain the finding although the stored content is right: its staleness.
     ordering_staleness_seconds: float | None = None
     served_by: str | None = None  # the server that answered the read, where the store tells
     request: ClientRequest | None = None  # None for a finding of the replica audit
@@ -211,6 +214,8 @@ def describe_unclassified(groups: Iterable[FindingGroup]) -> list[str]:
         (FindingKind.STALE_READ, "audit"): loss,
         (FindingKind.REPLICA_MISMATCH, "audit"): f"{writes}; or {loss}",
     }
+    unproven = "a defect of their own: a waived stale read is only one explanation"
+    reasons |= dict.fromkeys(product(READ_ORDERED_KINDS, get_args(FindingSource)), unproven)
     return [
         f"{group.unclassified_count:,} of the waived {group.describe_cause()} may be "
         + reasons.get((group.kind, group.source), writes)
