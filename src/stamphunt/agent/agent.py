@@ -118,7 +118,7 @@ def _register_handlers(
 ) -> None:
     incarnation = secrets.token_hex(8)
     adapter = load_adapter(context.spec.scenario.target.adapter)
-    read_injections = cache(lambda: adapter.read_injections(context.machine_directory))
+    load_injections = cache(lambda: adapter.read_injections(context.machine_directory))
     # The relays stay, to journal what the clients have left in their spools.
     client_names = [name for name, item in processes.items() if item.kind == "client"]
 
@@ -143,15 +143,17 @@ def _register_handlers(
         if confirmed_incarnation == incarnation:
             stall_monitor.confirm_stalls(stall_number)
 
+    async def read_injections(offset: int) -> bytes:
+        """A large log takes so long to load that the machine would count as unreachable."""
+        data = await asyncio.to_thread(load_injections)
+        return data[offset : offset + _INJECTION_CHUNK_BYTES]
+
     AgentReporter(context, create_report, confirm_stalls)
     register = context.network.register
     register(protocol.GET_CPU_USAGE, lambda *_: supervisor.get_cpu_usage())
     register(protocol.SELECT_DEAD_WRITERS, lambda ids, _: supervisor.select_dead_writers(ids))
     register(protocol.STOP_CLIENTS, lambda *_: supervisor.retire(client_names))
-    register(
-        protocol.READ_INJECTIONS,
-        lambda offset, _: read_injections()[offset : offset + _INJECTION_CHUNK_BYTES],
-    )
+    register(protocol.READ_INJECTIONS, lambda offset, _: read_injections(offset))
     context.metrics.add_counter(
         "process_crashes",
         "Unplanned exits of this machine's processes",

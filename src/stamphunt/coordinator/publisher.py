@@ -150,6 +150,8 @@ class Publisher:
                 self._ledger.write_jsonl(directory / FINDINGS_FILE)
         except OSError as error:
             verdict.warnings.append(f"{FINDINGS_FILE} is incomplete: {error.strerror}")
+        if self._machine.job == "run":
+            await self._write_injections()
         self._files.release_space()
         self._files.write_evidence(evidence)
         if self._shared_files and verdict.phase == "done":  # it fails if the term has ended
@@ -177,10 +179,13 @@ class Publisher:
         if replay is not None:
             with contextlib.suppress(OSError):  # the verdict needs neither file
                 replace_file(directory / REPLAY_FILE, replay.encode())
+
+    async def _write_injections(self) -> None:
+        """Call it once the verdict is decided: an outage during the copy says nothing about it."""
         if load_adapter(self._spec.scenario.target.adapter).logs_injections:
             with (
                 contextlib.suppress(OSError),
-                open_replacement(directory / INJECTIONS_FILE) as stream,
+                open_replacement(self._files.directory / INJECTIONS_FILE) as stream,
             ):
                 await self._components.monitor.copy_injections(stream)
 

@@ -1,0 +1,21 @@
+"""Saving the reference store's injection log does not change the verdict."""
+
+import os
+import time
+
+from stamphunt.agent.protocol import MAX_UNNOTICED_OUTAGE_SECONDS
+from tests.support.runs import Run, wait_until
+
+
+def test_slow_injection_log_is_no_fault_after_the_last_audit(tmp_path):
+    settings = {"duration": "2s", "contract": {"heal_window": "2s"}}
+    with Run(tmp_path).start_scenario(settings) as run:
+        wait_until((run.directory / "run.json").exists)
+        path = run.directory / "injections" / "slow.jsonl"
+        path.parent.mkdir(exist_ok=True)
+        os.mkfifo(path)
+        with path.open("w") as stream:  # returns when the agent opens it
+            time.sleep(2 * MAX_UNNOTICED_OUTAGE_SECONDS)
+            stream.write('{"injection": "a", "time": 1}\n')
+        run.wait_for_verdict("pass")
+    assert run.read_injections() == [{"injection": "a", "time": 1}]
