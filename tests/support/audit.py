@@ -26,6 +26,7 @@ from stamphunt.audit.worker.service import AuditWorker
 from stamphunt.clock.reference import run_reference_clock
 from stamphunt.findings.collector import FindingCollector
 from stamphunt.findings.content_changes import ContentChangeFilter
+from stamphunt.findings.fault_index import FaultIndex
 from stamphunt.journal.client import JournalClient
 from stamphunt.journal.node import run_journal
 from stamphunt.judge import warmup
@@ -279,7 +280,12 @@ class AuditCluster:
         self.investigator = investigator = Investigator(context, history, self.faults)
         changes = ContentChangeFilter(context, history, self.faults, investigator.get_servers)
         self.collector = FindingCollector(
-            context, history, self.journal, investigator.investigate, content_changes=changes
+            context,
+            history,
+            self.journal,
+            investigator.investigate,
+            content_changes=changes,
+            fault_index=FaultIndex(self.spec, self.faults),
         )
         self.ledger = self.collector.ledger
         self.auditor = Auditor(

@@ -14,6 +14,7 @@ from stamphunt.faults.injector import FaultInjector
 from stamphunt.faults.timeline import Timeline
 from stamphunt.findings.collector import FindingCollector
 from stamphunt.findings.content_changes import ContentChangeFilter
+from stamphunt.findings.fault_index import FaultIndex
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge.client import HistoryClient
 from stamphunt.model.output_files import VERIFY_NOTES_DIRECTORY
@@ -42,6 +43,7 @@ class Components:
         investigator = Investigator(context, history, timeline)
         self.reply_times = ReplyTimes(context, timeline)
         investigator.add_times = self.reply_times.add_times
+        investigator.load_times = self.reply_times.load_anchors
         self.content_changes = ContentChangeFilter(
             context, history, timeline, investigator.get_servers
         )
@@ -52,6 +54,7 @@ class Components:
             investigator.investigate,
             context.machine_directory / VERIFY_NOTES_DIRECTORY if is_verify else None,
             self.content_changes,
+            FaultIndex(context.spec, timeline),
         )
         self.files = ScriptedFiles(context, journal, self.collector, timeline)
         self.auditor = Auditor(

@@ -1,20 +1,26 @@
 """Relates the times of the faults to the order of the history."""
 
 import asyncio
-from bisect import bisect_left
+import math
+from bisect import bisect_left, bisect_right
 
 from stamphunt.clock.client import ClockClient
 from stamphunt.clock.machine import NO_CLOCK
 from stamphunt.faults.timeline import Timeline
 from stamphunt.findings.signatures import get_write_position
 from stamphunt.judge.client import HistoryClient
+from stamphunt.metadata.stored_value import StoredValue
 from stamphunt.model.fault_event import FaultEvent
 from stamphunt.model.fault_settings import FAULT_ACTIONS
 from stamphunt.model.findings import Finding
 from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.tasks import gather_results
 
 _INTERVAL_SECONDS = 0.5
 _MAX_CLOCK_SAMPLE_COUNT = 7200
+_ANCHORS_KEY = "findings/clock_anchors"
+_ANCHOR_TOLERANCE_SECONDS = 0.25
+_MAX_ANCHOR_COUNT = 1000
 
 
 class ReplyTimes:
@@ -25,8 +31,28 @@ class ReplyTimes:
         self._timeline = timeline
         # Each has a position, and run seconds by which the reference clock had passed it.
         self._samples: list[tuple[int, float]] = []
+        # The durable samples, also of earlier coordinators, at which the two clocks had diverged.
+        # The run clock stands still without a coordinator, and the reference clock can jump.
+        self._anchors: list[tuple[int, float]] | None = None
+        self._stored_anchors = StoredValue(context.metadata, _ANCHORS_KEY, list[tuple[int, float]])
+
+    async def load_anchors(self) -> None:
+        if self._anchors is None:
+            anchors = await self._stored_anchors.load_value()
+            if self._anchors is None:  # another caller may have been faster
+                self._anchors = anchors
 
     async def sample_clocks(self) -> None:
+        await gather_results([self._collect_samples(), self._save_anchors()])
+
+    def add_times(self, finding: Finding) -> None:
+        """Set `reply_seconds` and `write_seconds`, if the clock was sampled around them."""
+        if sample := self._find_next_sample(finding.position):
+            finding.reply_seconds = sample[1]
+        if (position := get_write_position(finding)) is not None:
+            finding.write_seconds = self._estimate_seconds(position)
+
+    async def _collect_samples(self) -> None:
         while True:
             position = (await self._clock.exchange_timestamps()).reference_time
             self._samples.append((position, self._timeline.get_time()))
@@ -34,17 +60,38 @@ class ReplyTimes:
                 del self._samples[1 : _MAX_CLOCK_SAMPLE_COUNT // 2 : 2]
             await asyncio.sleep(_INTERVAL_SECONDS)
 
-    def add_times(self, finding: Finding) -> None:
-        """Set `reply_seconds` and `write_seconds`, if the clock was sampled after them."""
-        if sample := self._find_next_sample(finding.position):
-            finding.reply_seconds = sample[1]
-        position = get_write_position(finding)
-        if position is not None and (sample := self._find_next_sample(position)):
-            finding.write_seconds = sample[1] - (sample[0] - position) / 1e9
+    async def _save_anchors(self) -> None:
+        await self.load_anchors()
+        anchors = self._anchors
+        assert anchors is not None
+        while True:
+            await asyncio.sleep(_INTERVAL_SECONDS)
+            if not self._samples:
+                continue
+            position, seconds = self._samples[-1]
+            error = abs(_extrapolate(anchors[-1], position) - seconds) if anchors else math.inf
+            if error > _ANCHOR_TOLERANCE_SECONDS:
+                anchors.append((position, seconds))
+                if len(anchors) > _MAX_ANCHOR_COUNT:
+                    del anchors[1 : _MAX_ANCHOR_COUNT // 2 : 2]
+                await self._stored_anchors.save_value(anchors)
+
+    def _estimate_seconds(self, position: int) -> float | None:
+        sample, anchors = self._find_next_sample(position), self._anchors or []
+        index = bisect_right(anchors, position, key=lambda item: item[0])
+        if anchors and (not self._samples or position < self._samples[0][0]):
+            later = [*anchors[index : index + 1], *self._samples[:1]]
+            seconds = _extrapolate(anchors[max(index - 1, 0)], position)
+            return min([seconds, *(item[1] for item in later)])
+        return _extrapolate(sample, position) if sample else None
 
     def _find_next_sample(self, position: int) -> tuple[int, float] | None:
         index = bisect_left(self._samples, position, key=lambda item: item[0])
         return self._samples[index] if index < len(self._samples) else None
+
+
+def _extrapolate(sample: tuple[int, float], position: int) -> float:
+    return sample[1] + (position - sample[0]) / 1e9
 
 
 async def record_healed_positions(timeline: Timeline, history: HistoryClient) -> None:

@@ -1,6 +1,5 @@
 """Which of the faults that a finding lists may have caused it."""
 
-import math
 from collections import defaultdict
 from collections.abc import Collection
 
@@ -19,20 +18,10 @@ def select_faults(
 ) -> list[FaultEvent]:
     """Return the last faults of `servers` before the reply, the oldest first.
 
-    Of earlier ones on known servers, add those that lasted while the data was written, and each
-    node's last of each action: if any fault with that action has reached the data, that one has.
+    `FaultIndex` adds the earlier ones that matter.
     """
     events = health.get_last_events(servers or None, _SEARCHED_FAULT_COUNT)
-    events = [event for event in events if not began_after_reply(event, finding)]
-    last_ids = {(event.node, event.action): event.id for event in events if not event.skipped}
-    kept_ids, seconds = set(last_ids.values()), finding.write_seconds
-
-    def is_kept(event: FaultEvent) -> bool:
-        end_seconds = math.inf if event.end_seconds is None else event.end_seconds
-        was_open = seconds is not None and event.begin_seconds <= seconds <= end_seconds
-        return bool(servers) and (was_open or event.id in kept_ids)
-
-    return [*filter(is_kept, events[:-MAX_FAULTS]), *events[-MAX_FAULTS:]]
+    return [event for event in events if not began_after_reply(event, finding)][-MAX_FAULTS:]
 
 
 def attribute_actions(finding: Finding) -> dict[str, bool]:

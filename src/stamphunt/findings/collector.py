@@ -16,6 +16,7 @@ from msgspec import structs
 from stamphunt.findings.attribution import is_server_cut_off
 from stamphunt.findings.batch import FindingBatch
 from stamphunt.findings.content_changes import ContentChangeFilter
+from stamphunt.findings.fault_index import FaultIndex
 from stamphunt.findings.ledger import FindingLedger
 from stamphunt.findings.manifest import (
     DamageFacts,
@@ -65,6 +66,7 @@ class FindingCollector:
         investigate: Callable[[Sequence[Violation]], Awaitable[FindingBatch]],
         note_directory: Path | None = None,
         content_changes: ContentChangeFilter | None = None,
+        fault_index: FaultIndex | None = None,
     ) -> None:
         """With `note_directory`, notes are files there, and the ledger lacks the journal's."""
         self._spec = context.spec
@@ -74,6 +76,7 @@ class FindingCollector:
         self._investigate = investigate
         self._note_directory = note_directory
         self._content_changes = content_changes
+        self._fault_index = fault_index
         self._shards = range(self._layout.shard_count)
         self._handled_positions = [0 for _ in self._shards]
         self._complete_positions = [0 for _ in self._shards]
@@ -248,9 +251,11 @@ class FindingCollector:
                 task = group.create_task(handle_batch(start, task))
 
     async def _create_table(self, batch: FindingBatch) -> FindingTable:
+        if self._fault_index:
+            await self._fault_index.update(batch.templates)
         facts = []
         for index, template in enumerate(batch.templates):
-            facts.append(extract_facts(self._drop_unrelated_faults(template)))
+            facts.append(extract_facts(self._keep_related_faults(template)))
             if (index + 1) % _TEMPLATES_PER_STEP == 0:
                 await asyncio.sleep(0)
         table = FindingTable(facts, batch.template_indexes, batch.addresses, batch.contents)
@@ -264,7 +269,9 @@ class FindingCollector:
         is_known = np.array(list(map(bool, self._manifest.match_rows(table))), np.int64)
         return table.replace_facts(is_known, create_facts)
 
-    def _drop_unrelated_faults(self, finding: Finding) -> Finding:
+    def _keep_related_faults(self, finding: Finding) -> Finding:
+        if self._fault_index:
+            self._fault_index.add_earlier_faults(finding)
         finding.faults = [e for e in finding.faults if is_server_cut_off(self._spec, e, finding)]
         return finding
 
@@ -297,7 +304,7 @@ class FindingCollector:
                 facts.continuation_index,
             )
             finding.inherited_actions = list(facts.inherited_actions)
-            self._drop_unrelated_faults(finding)
+            self._keep_related_faults(finding)
         if self._verified_seconds:
             matches = self._manifest.match_rows(table.select_rows(sampled))
             for finding, match in zip(samples.values(), matches, strict=True):

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -24,7 +24,7 @@ from stamphunt.findings.classification import (
 from stamphunt.findings.requests import find_contradicted_request, find_request
 from stamphunt.findings.violations import build_finding, list_violation_pairs
 from stamphunt.judge.client import HistoryClient
-from stamphunt.judge.protocol import OperationQuery
+from stamphunt.judge.protocol import DecisiveOperations, OperationQuery
 from stamphunt.judge.results import WRITE_OPEN, Violation
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.content import make_stamp
@@ -79,12 +79,12 @@ class Investigator:
         self._context = context
         self._layout = context.spec.layout
         self._history = history
-        self.get_decisive_operations = history.get_decisive_operations
         self._judges = Judges(self._layout, history)
         self._faults = faults
         self._settled_positions = [0] * self._layout.shard_count
         # Sets `reply_seconds` and `write_seconds`, as far as they are known.
         self.add_times: Callable[[Finding], object] = lambda _: None
+        self.load_times: Callable[[], Awaitable[None]] | None = None  # precedes `add_times`
         self.locator = Locator(context, faults)
         self.reader = EvidenceReader(context, self.locator)
 
@@ -101,7 +101,7 @@ class Investigator:
         moment = _Moment(seconds, generation[self._layout.get_shard(violations[0].address)])
         queries = [_create_query(item, replicas[item.address]) for item in violations]
         operations, states = await asyncio.gather(
-            self._history.get_decisive_operations(queries),
+            self.get_decisive_operations(queries),
             self._get_states_since_reads(violations, replicas, generation),
         )
 
@@ -135,6 +135,11 @@ class Investigator:
         templates = await build_findings(build_row, first_rows.values())
         indexes = np.unique(template_rows, return_inverse=True)[1]
         return FindingBatch(templates, indexes, addresses, contents, build_samples)
+
+    async def get_decisive_operations(self, queries: list[OperationQuery]) -> DecisiveOperations:
+        if self.load_times:
+            await self.load_times()
+        return await self._history.get_decisive_operations(queries)
 
     async def get_servers(self, address: int) -> list[int]:
         """Return the last known servers of a block that has all its copies, or else none."""
