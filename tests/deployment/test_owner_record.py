@@ -1,5 +1,6 @@
 """The owner record, on a real directory store. Nothing outside the store links the directories."""
 
+import dataclasses
 import itertools
 import os
 import shutil
@@ -10,7 +11,9 @@ import pytest
 from msgspec import structs
 
 from stamphunt.coordinator.status import create_verdict
-from stamphunt.deployment import announcement, owner_record
+from stamphunt.deployment import announcement, commands, owner_record
+from stamphunt.deployment.cleaning import clean_machine, record_continuation
+from stamphunt.deployment.machine import MachineRun
 from stamphunt.deployment.owner_record import check_owner_record, inherit_tokens, record_writes
 from stamphunt.deployment.ownership import accept_moved_directory, record_ownership
 from stamphunt.model.errors import ConfigurationError
@@ -19,8 +22,10 @@ from stamphunt.runtime import run_directory as files
 from stamphunt.targets.control_protocol import ProbeFileCopy, ProbeFileScan
 from stamphunt.targets.directory import DirectoryReplicaReader
 from stamphunt.targets.owner_blocks import list_owner_addresses
+from stamphunt.targets.posix import PosixTarget
 from stamphunt.targets.posix_client import PosixClient
 from stamphunt.targets.probe_file_scan import scan_probe_file
+from stamphunt.transport.credentials import Credentials
 from tests.support.memory_store import MemoryStore
 from tests.support.targets import create_target_spec
 
@@ -103,6 +108,30 @@ def test_copy_is_accepted_until_the_run_is_continued(tmp_path, monkeypatch, has_
     with pytest.raises(ConfigurationError, match="is outdated"):
         run.change_files(backup)
     run.check_directory(shutil.copytree(following, tmp_path / "copy"))
+
+
+def test_outdated_copy_is_refused_before_a_client_reads_the_store(run, monkeypatch):
+    backup, following = run.copy_directory(), run.continue_run()
+    monkeypatch.setattr(PosixTarget, "open_session", None)
+    commands._check_before_verification(shutil.copytree(following, run.root / "current"), None)
+    with pytest.raises(ConfigurationError, match="is outdated"):
+        commands._check_before_verification(backup, None)
+
+
+def test_node_refuses_to_clean_for_a_directory_that_was_restored_with_etcd(run):
+    (directory := run.root / "node").mkdir()
+    first = MachineRun(
+        spec=run.spec, index=0, directory=directory, credentials=Credentials(b""), cluster=None
+    )
+    following = dataclasses.replace(first, spec=structs.replace(run.spec, continuation_index=1))
+    for machine_run in following, first:  # the restored run may be announced again
+        record_continuation(machine_run)
+    with pytest.raises(ConfigurationError, match="belong to its continuation 1"):
+        clean_machine(first)
+    assert run.probe_file.exists()
+    clean_machine(following)
+    assert not run.probe_file.exists()
+    assert list(directory.iterdir()) == []
 
 
 def test_copy_from_during_a_run_is_outdated_by_its_end(run):

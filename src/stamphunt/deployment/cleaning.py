@@ -27,6 +27,7 @@ from stamphunt.deployment.ownership import (
     is_run_complete,
 )
 from stamphunt.faults.executor import has_unfinished_faults
+from stamphunt.metadata.version_file import VersionFile
 from stamphunt.model import output_files
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.process_names import ProcessKind
@@ -117,7 +118,7 @@ def clean_campaign(
 
 def clean_machine(run: MachineRun) -> None:
     """The machine of the first client host also removes the files from the store."""
-    check_faults_are_undone(run.directory)
+    check_machine_may_be_cleaned(run)
     if run.spec.machine_indexes["client"][0] == run.index:
         asyncio.run(_remove_store_files(run))
     _remove_node_data(run.directory)
@@ -135,9 +136,23 @@ def _check_history_is_saved(directory: Path, spec: RunSpec) -> None:
         )
 
 
-def check_faults_are_undone(machine_directory: Path) -> None:
-    if has_unfinished_faults(machine_directory):
+def record_continuation(run: MachineRun) -> None:
+    """Call it on a node before `run` writes. It outlasts a restore of etcd's owner record."""
+    version_file = VersionFile(run.directory / output_files.CONTINUATION_VERSION_FILE)
+    if run.spec.continuation_index > version_file.read_version():
+        version_file.record_version(run.spec.continuation_index)
+        version_file.sync_version(parent_count=1)
+
+
+def check_machine_may_be_cleaned(run: MachineRun) -> None:
+    if has_unfinished_faults(run.directory):
         raise ConfigurationError(_LEFTOVER_FAULT_ERROR)
+    version_file = VersionFile(run.directory / output_files.CONTINUATION_VERSION_FILE)
+    if (index := version_file.read_version()) > run.spec.continuation_index:
+        raise ConfigurationError(
+            "the output directory and etcd are outdated, as after a restore from a backup: the "
+            f"run's files belong to its continuation {index}; clean that run's directory"
+        )
 
 
 async def _remove_store_files(run: MachineRun) -> None:
@@ -156,12 +171,13 @@ def _remove_node_data(machine_directory: Path) -> None:
             path.unlink()
         elif path.exists():
             shutil.rmtree(path)
-    for name in (*output_files.STATE_FILES, TOKEN_FILE):
+    for name in (*output_files.STATE_FILES, output_files.CONTINUATION_VERSION_FILE, TOKEN_FILE):
         (machine_directory / name).unlink(missing_ok=True)
 
 
 def _clean_cluster(cluster: Cluster, spec: RunSpec) -> None:
     with contextlib.closing(Announcer(cluster)) as announcer:
-        if errors := announcer.collect_cleaning_errors(spec):
-            raise ConfigurationError(errors[0])
+        for is_check in True, False:  # one machine's refusal must precede every deletion
+            if errors := announcer.collect_cleaning_errors(spec, is_check):
+                raise ConfigurationError(errors[0])
         announcer.delete_run_keys(spec.layout.run_id)

@@ -33,6 +33,7 @@ from stamphunt.deployment.leftover_faults import has_leftover_faults
 from stamphunt.deployment.owner_record import (
     check_end_is_recorded,
     check_owner_record,
+    check_replica_tokens,
     record_writes,
 )
 from stamphunt.deployment.ownership import is_run_complete, record_ownership
@@ -195,10 +196,11 @@ def verify_run(
 
 
 def _check_before_verification(directory: Path, cluster: Cluster | None) -> None:
-    """A local run's record is read only afterwards, because that may repair the probe file."""
+    """A client reads a local run's record only afterwards, because that may repair the store."""
     spec = files.read_spec(directory)
     if cluster is None:
         check_end_is_recorded(directory, spec)
+        check_replica_tokens(directory, spec)
     else:
         check_owner_record(directory, spec, cluster)
 

@@ -20,7 +20,11 @@ from stamphunt.agent import protocol
 from stamphunt.agent.metadata_monitor import OutageCounter
 from stamphunt.agent.spawner import set_parent_death_signal
 from stamphunt.deployment.announcement import Announcement, Announcer, CleaningReport
-from stamphunt.deployment.cleaning import check_faults_are_undone, clean_machine
+from stamphunt.deployment.cleaning import (
+    check_machine_may_be_cleaned,
+    clean_machine,
+    record_continuation,
+)
 from stamphunt.deployment.cluster_file import Cluster, load_cluster
 from stamphunt.deployment.machine import MachineRun
 from stamphunt.deployment.machine_agent import run_agent
@@ -214,7 +218,7 @@ def _clean_machine(run: MachineRun, cluster: Cluster, is_fault_check: bool) -> N
         announcer.report_cleaning(run.spec.layout.run_id, name, CleaningReport(is_done=False))
         try:
             if is_fault_check:
-                check_faults_are_undone(run.directory)
+                check_machine_may_be_cleaned(run)
             else:
                 clean_machine(run)
         except (ConfigurationError, OSError) as error:
@@ -236,6 +240,8 @@ def _run_machine(
         run.directory.mkdir(parents=True, exist_ok=True)
         if is_running and (not run.is_verify or has_unfinished_faults(run.directory)):
             check_faults(run.spec, run.index, config, has_services)
+        if is_running and not run.is_verify:
+            record_continuation(run)
         with lock_run_directory(run.directory):
             run_agent(run, config, _wait_forever, ROLES if is_running else ["checker"], outages)
     except (ConfigurationError, OSError) as error:

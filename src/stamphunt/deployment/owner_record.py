@@ -14,7 +14,11 @@ from msgspec import Struct
 
 from stamphunt.coordinator.recorded_findings import read_recorded_status
 from stamphunt.deployment.cluster_file import Cluster
-from stamphunt.deployment.owner_storage import TokenUnavailableError, exchange_stored_token
+from stamphunt.deployment.owner_storage import (
+    TokenUnavailableError,
+    exchange_stored_token,
+    query_tokens,
+)
 from stamphunt.deployment.ownership import get_directory_origin, has_private_store, record_ownership
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.output_files import OWNER_TOKENS_FILE
@@ -26,7 +30,7 @@ from stamphunt.runtime.commit_marks import (
     remove_commit_marks,
 )
 from stamphunt.runtime.run_directory import has_final_verdict, read_verdict, write_json
-from stamphunt.targets.owner_blocks import create_token
+from stamphunt.targets.owner_blocks import create_token, read_replica_tokens
 
 _REQUIRED_TIMEOUT_SECONDS = 120.0
 _OPTIONAL_TIMEOUT_SECONDS = 10.0
@@ -86,6 +90,15 @@ def check_end_is_recorded(directory: Path, spec: RunSpec) -> None:
             "recorded no end in the store. If the run has not gone on since this copy was made, "
             "pass --moved"
         )
+
+
+def check_replica_tokens(directory: Path, spec: RunSpec) -> None:
+    """Like `check_not_superseded` for a local run's copy, but no read can repair the store."""
+    is_copy = not has_private_store(spec) and get_directory_origin(directory) != "original"
+    if is_copy and spec.contract.compare_replicas:
+        with contextlib.suppress(TokenUnavailableError):
+            stored = query_tokens(directory, spec, read_replica_tokens, _OPTIONAL_TIMEOUT_SECONDS)
+            _check_tokens_are_known(directory, stored)
 
 
 def check_not_superseded(directory: Path, spec: RunSpec, cluster: Cluster | None) -> None:
@@ -176,15 +189,23 @@ def _exchange_token(
     directory: Path, spec: RunSpec, cluster: Cluster | None, new_token: int | None, timeout: float
 ) -> list[int]:
     """Return the stored tokens. Raise ConfigurationError if one is another directory's."""
-    tokens = _load_tokens(directory)
-    known = {*tokens.replaced, *filter(None, [tokens.confirmed]), *tokens.pending}
+    known = _list_known_tokens(directory)
     stored = exchange_stored_token(directory, spec, cluster, known, new_token, timeout)
-    if not known.issuperset(stored):
+    _check_tokens_are_known(directory, stored)
+    return stored
+
+
+def _list_known_tokens(directory: Path) -> set[int]:
+    tokens = _load_tokens(directory)
+    return {*tokens.replaced, *filter(None, [tokens.confirmed]), *tokens.pending}
+
+
+def _check_tokens_are_known(directory: Path, stored: list[int]) -> None:
+    if not _list_known_tokens(directory).issuperset(stored):
         raise ConfigurationError(
             f"{directory} is outdated, as after a restore from a backup: the run's files in the "
             "store were changed through a later state or another copy of it"
         )
-    return stored
 
 
 def _load_tokens(directory: Path) -> _OwnerTokens:

@@ -8,7 +8,8 @@ import asyncio
 import contextlib
 import os
 import signal
-from collections.abc import Container
+from collections.abc import Awaitable, Callable, Container
+from functools import partial
 from multiprocessing import Pipe
 from pathlib import Path
 
@@ -21,6 +22,7 @@ from stamphunt.model.run import RunSpec
 from stamphunt.runtime.disk import Disk
 from stamphunt.stamp.blocks import generate_block, identify_bytes
 from stamphunt.targets.owner_blocks import exchange_token
+from stamphunt.targets.protocol import Target
 from stamphunt.targets.registry import load_adapter
 from stamphunt.transport.credentials import Credentials
 
@@ -37,14 +39,23 @@ def exchange_stored_token(
     new_token: int | None,
     timeout_seconds: float,
 ) -> list[int]:
-    """Return the stored tokens, after writing `new_token` if all of them are `known`. It blocks.
-
-    The adapter runs in a child process: its calls may hang, and this process must start no thread
-    before it forks the nodes.
-    """
+    """Return the stored tokens, after writing `new_token` if all of them are `known`. It blocks."""
     if cluster is not None:
         with contextlib.closing(Announcer(cluster)) as announcer:
             return announcer.exchange_owner_token(spec.layout.run_id, known, new_token)
+    exchange = partial(exchange_token, known=known, new_token=new_token)
+    return query_tokens(directory, spec, exchange, timeout_seconds)
+
+
+def query_tokens(
+    directory: Path,
+    spec: RunSpec,
+    query: Callable[[Target], Awaitable[list[int]]],
+    timeout_seconds: float,
+) -> list[int]:
+    """The adapter runs in a child process: its calls may hang, and this process must start no
+    thread before it forks the nodes.
+    """
     adapter = load_adapter(spec.scenario.target.adapter)
     run = MachineRun(
         spec=spec, index=0, directory=directory, credentials=Credentials(b""), cluster=None
@@ -56,7 +67,7 @@ def exchange_stored_token(
     async def call_adapter() -> None:
         context = run.create_context(ProcessKind.BULK.get_name(0), Disk(directory), None)
         try:
-            sender.send(await exchange_token(adapter(context), known, new_token))
+            sender.send(await query(adapter(context)))
         except Exception as error:
             sender.send(str(error) or repr(error))
 

@@ -17,6 +17,7 @@ RESERVE_FILE = ".reserve"
 STATE_VERSION_FILE = "coordinator.version"
 HEARTBEAT_VERSION_FILE = "heartbeat.version"
 TERM_FILE = "term"  # the highest term of a coordinator that a cluster's machine has seen
+CONTINUATION_VERSION_FILE = "continuation.version"  # on a node: the last continuation that ran
 FINDINGS_FILE = "findings.jsonl"
 FINDINGS_TEXT_FILE = "findings.txt"  # only in a bundle
 FAULTS_FILE = "faults.jsonl"
