@@ -307,3 +307,9 @@ def test_control_run_rules_out_pass_only_with_a_new_kind(kind, waived_count, exp
     runs = create_runs(hits=[0])
     control = create_run(1, hits=[0], signature=create_signature(kind), waived_count=waived_count)
     assert Gate(runs, runs).decide_outcome(range(1, 9), [control])[0] == expected
+
+
+@pytest.mark.parametrize(("is_in_baseline", "expected"), [(False, "inconclusive"), (True, "pass")])
+def test_store_that_healed_no_fault_may_be_broken_by_the_first(is_in_baseline, expected):
+    baseline = create_runs(hits=[0], has_only_missed_heals=is_in_baseline)
+    assert decide_gate(create_runs(hits=[0], has_only_missed_heals=True), baseline)[0] == expected

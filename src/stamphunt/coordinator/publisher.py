@@ -134,6 +134,7 @@ class Publisher:
         async with self._findings_lock:  # no older content may replace the final file
             pass
         evidence = self._build_evidence(self._evidence.build_fault_evidence())
+        evidence.sequence_counts = self._ledger.list_sequence_counts()
         events = components.timeline.get_latest_events(RETAINED_EVENT_COUNT)
         verdict = self._build_verdict(evidence, events)
         verdict.timings.checker_cpu_seconds = round(cpu_usage.checker_seconds, 2)

@@ -13,7 +13,11 @@ from stamphunt.deployment.execution import load_cluster_of_run
 from stamphunt.deployment.owner_record import check_owner_record
 from stamphunt.deployment.ownership import check_ownership, get_directory_origin, has_private_store
 from stamphunt.deployment.run_launcher import CommandResult, RunLauncher, get_log_path
-from stamphunt.deployment.store_health import create_control_scenario, has_missed_heal
+from stamphunt.deployment.store_health import (
+    create_control_scenario,
+    has_missed_heal,
+    has_only_missed_heals,
+)
 from stamphunt.faults.replay import format_scenario
 from stamphunt.model.campaign import MAX_SEED, Campaign, CampaignRun, CampaignSettings
 from stamphunt.model.errors import ConfigurationError
@@ -30,7 +34,7 @@ from stamphunt.model.scenario import Scenario
 from stamphunt.model.scenario_file import load_scenario
 from stamphunt.model.stored_json import read_json
 from stamphunt.model.verdict import Outcome, Verdict
-from stamphunt.release.gate import Gate, list_signature_results
+from stamphunt.release.gate import Gate, describe_unhealed_store, list_signature_results
 from stamphunt.release.planning import RunPlan, get_run_name, list_extra_runs, list_replays
 from stamphunt.release.trials import RunTrials, collect_trials
 from stamphunt.report.printable import make_printable
@@ -218,13 +222,14 @@ class _CampaignRunner:
     async def _run_job(self) -> None:
         while not self._launcher.is_stopping:
             plan = next((p for p in self._list_plans() if p.name not in self._started_names), None)
-            if plan is None:
+            is_check_due = bool(self._campaign.suspect_run) and self._settings.job_count == 1
+            if plan is None and (not is_check_due or self._is_ending_early()):
                 return
             if time.monotonic() < self._heal_deadline:
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
                 continue
             try:
-                if self._campaign.suspect_run and self._settings.job_count == 1:
+                if plan is None or is_check_due:
                     await self._check_store_heals()
                 else:
                     self._started_names.add(plan.name)
@@ -239,8 +244,7 @@ class _CampaignRunner:
         for path in (*self._faulty_runs, *self._earlier_runs):
             yield RunPlan(path.name, _parse_seed(path.name))
         has_failed = campaign.outcome == "fail"
-        is_ending = (self._directory / FINISH_REQUEST_FILE).exists()
-        if self._is_budget_spent() or is_ending or (settings.stop_on_fail and has_failed):
+        if self._is_budget_spent() or self._is_ending_early():
             return
         yield from self._replays
         extra_runs: Iterable[RunPlan] = ()
@@ -249,6 +253,10 @@ class _CampaignRunner:
         seeds = (RunPlan(get_run_name(seed), seed) for seed in settings.iterate_seeds())
         is_unbounded = settings.has_seed(MAX_SEED)
         yield from itertools.chain(extra_runs if is_unbounded else (), seeds, extra_runs)
+
+    def _is_ending_early(self) -> bool:
+        has_stopped = self._settings.stop_on_fail and self._campaign.outcome == "fail"
+        return has_stopped or (self._directory / FINISH_REQUEST_FILE).exists()
 
     def _has_extra_runs_left(self) -> bool:
         count = sum(
@@ -440,7 +448,9 @@ class _CampaignRunner:
 
     def _record_trials(self, directory: Path) -> RunTrials:
         if not (directory / TRIALS_FILE).exists():
-            files.write_json(directory / TRIALS_FILE, collect_trials(directory))
+            trials = collect_trials(directory)
+            trials.has_only_missed_heals = has_only_missed_heals(directory)
+            files.write_json(directory / TRIALS_FILE, trials)
         return read_json(directory / TRIALS_FILE, RunTrials)
 
     def _save_campaign(self) -> None:
@@ -463,6 +473,7 @@ class _CampaignRunner:
         notes = list(omissions.values())
         if (self._directory / FINISH_REQUEST_FILE).exists():
             notes.append("no seed was started after `stamphunt finish`")
+        campaign.reasons += filter(None, [describe_unhealed_store(self._gate.candidate.runs)])
         campaign.reasons += notes
         campaign.signatures = list_signature_results(self._gate)
         if self._baseline:

@@ -18,7 +18,7 @@ from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.findings import Finding, FindingGroup, FindingKind, FindingSource
 from stamphunt.model.layout import FILE_SHIFT, Layout
 from stamphunt.model.scenario import Waiver
-from stamphunt.model.signature import Signature
+from stamphunt.model.signature import SequenceCount, Signature
 from stamphunt.runtime.disk import sync_directory
 
 HEALABLE_KINDS = (
@@ -43,6 +43,8 @@ class _Cause(NamedTuple):
 class _CauseCounts:
     count: int = 0
     counts_by_file: Counter[int] = field(default_factory=Counter)
+    # By signature and fault. It includes the replaced findings, whose facts are not kept.
+    added_counts: Counter[tuple[Signature, str]] = field(default_factory=Counter)
     replaceable: PairSet = field(default_factory=PairSet)
     replaced: PairSet = field(default_factory=PairSet)
 
@@ -172,6 +174,11 @@ class FindingLedger:
         sampled_rows = list(samples)
         for cause, rows in table.group_rows(self._get_cause).items():
             rows = rows[self._add_entries(cause, table.addresses[rows], table.contents[rows])]
+            indexes, counts = np.unique(table.facts_indexes[rows], return_counts=True)
+            for index, count in zip(indexes.tolist(), counts.tolist(), strict=True):
+                facts = table.facts[index]
+                event_id = "".join(facts.sequence_event_ids[-1:])
+                self._groups[cause].added_counts[facts.signature, event_id] += count
             for row in rows[np.isin(rows, sampled_rows)].tolist():
                 finding, sample_class = samples[row], self._get_sample_class(table.get_facts(row))
                 key = cause.kind, cause.recurrence, finding.address, finding.content
@@ -248,6 +255,18 @@ class FindingLedger:
             (group for group in groups.values() if group.count),
             key=lambda item: (-item.count, item.kind, item.source, item.servers, item.waiver or ""),
         )
+
+    def list_sequence_counts(self) -> list[SequenceCount]:
+        """The replaced findings of a cause are subtracted in proportion."""
+        totals: Counter[tuple[Signature, str, bool]] = Counter()
+        for cause, group in self._groups.items():
+            is_waived, added_count = self._get_reason(cause) is not None, group.added_counts.total()
+            for (signature, event_id), count in group.added_counts.items():
+                totals[signature, event_id, is_waived] += count * group.count // added_count
+        return [
+            SequenceCount(signature, event_id, count, is_waived)
+            for (signature, event_id, is_waived), count in (+totals).items()
+        ]
 
     def get_sorted_findings(self) -> list[Finding]:
         """Return the detailed findings in an order that does not depend on their arrival."""

@@ -41,3 +41,12 @@ class Signature(Struct, frozen=True, kw_only=True):
         if self.staleness_exponent is not None:
             parts.append(f"stale for up to {format_duration(10.0**self.staleness_exponent)}")
         return ", ".join([*parts, f"after {' + '.join(self.fault_actions) or 'no fault'}"])
+
+
+class SequenceCount(Struct, array_like=True):
+    """How many findings with one signature count for one fault sequence."""
+
+    signature: Signature
+    event_id: str  # of the sequence's last fault; empty for the findings that follow no fault
+    count: int
+    is_waived: bool

@@ -166,6 +166,8 @@ class Gate:
             if run.has_broken_store:
                 text = f"seed {run.scenario.seed} left the store unable to heal"
                 yield text, any(item.has_broken_store for item in self.baseline.runs)
+        if text := describe_unhealed_store(self.candidate.runs):
+            yield text, bool(describe_unhealed_store(self.baseline.runs))
         for kind in sorted(self.candidate.truncated_kinds):
             text = f"a run has more {kind} than are kept in detail, so only their count is compared"
             yield text, kind in self.baseline.truncated_kinds
@@ -298,6 +300,16 @@ class Gate:
             texts.append(f"{len(hits):,} of {len(counts):,} seeds{median}")
         subject = f"{family.describe_family()} {metric.condition}".strip()
         return f"{subject} in {texts[0]}, against {texts[1]} in the baseline"
+
+
+def describe_unhealed_store(runs: Sequence[RunTrials]) -> str:
+    """A store that the first fault has broken looks like one that never heals."""
+    if len(runs) < 2 or not all(run.has_only_missed_heals for run in runs):
+        return ""
+    return (
+        f"the store healed no fault in any run, so seed {runs[0].scenario.seed} may have broken it "
+        "for the later ones"
+    )
 
 
 def list_signature_results(gate: Gate) -> list[SignatureResult]:

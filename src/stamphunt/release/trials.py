@@ -24,7 +24,7 @@ from stamphunt.model.findings import FILE_KINDS, Finding, FindingKind
 from stamphunt.model.output_files import EVIDENCE_FILE, FAULTS_FILE, REPLAY_FILE
 from stamphunt.model.run import FORMAT_VERSION
 from stamphunt.model.scenario import Scenario, VerdictSettings
-from stamphunt.model.signature import Signature
+from stamphunt.model.signature import SequenceCount, Signature
 from stamphunt.model.stored_json import read_json
 from stamphunt.model.toml_file import convert_table
 from stamphunt.report.finding_index import read_findings
@@ -62,13 +62,12 @@ class Trial(Struct, omit_defaults=True):
     def has_unwaived_finding(self, kinds: Collection[FindingKind]) -> bool:
         return any(i.signature.kind in kinds and i.count > i.waived_count for i in self.findings)
 
-    def add_finding(self, finding: Finding) -> None:
-        signature = compute_signature(finding)
+    def add_findings(self, signature: Signature, count: int, is_waived: bool) -> None:
         item = next((item for item in self.findings if item.signature == signature), None)
         if item is None:
             self.findings.append(item := SignatureCount(signature))
-        item.count += 1
-        item.waived_count += finding.waiver is not None
+        item.count += count
+        item.waived_count += count * is_waived
 
 
 class RunTrials(Struct, kw_only=True):
@@ -81,8 +80,9 @@ class RunTrials(Struct, kw_only=True):
     further_shortfalls: list[str] = []
     is_audited: bool = True  # False if the shortfall is more than a missed limit of `[verdict]`
     finding_counts: dict[FindingKind, int] = {}  # exact
-    truncated_kinds: list[FindingKind] = []  # some of their findings were only counted
+    truncated_kinds: list[FindingKind] = []  # some of their findings are in no trial
     has_broken_store: bool = False  # afterwards, the store did not heal a simple fault any more
+    has_only_missed_heals: bool = False  # on a shared store: no simple fault was seen to heal
     baseline_index: int = 0  # among several `--baseline` campaigns; set when it is read as one
 
     @property
@@ -110,9 +110,15 @@ def collect_trials(directory: Path) -> RunTrials:
     if (directory / REPLAY_FILE).exists():
         faults = tomllib.loads((directory / REPLAY_FILE).read_text("utf-8")).get("faults", [])
         tables = convert_table(faults, list[FaultSettings], "faults")
-    events = verdict.faults
+    events, totals = verdict.faults, list[SequenceCount]()
+    if verdict.phase == "done":
+        evidence = read_json(directory / EVIDENCE_FILE, RunEvidence)
+        totals = evidence.sequence_counts
     if verdict.omitted_fault_count and verdict.phase == "done":
         sequence_ids = {e.sequence_id for item in read_findings(directory) for e in item.faults}
+        event_ids = {item.event_id for item in totals}
+        archived = (record.event for record in read_records(directory / FAULTS_FILE))
+        sequence_ids |= {event.sequence_id for event in archived if event.id in event_ids}
         records = select_replayed_records(read_records(directory / FAULTS_FILE), sequence_ids)
         events = [record.event for record in records]
     sequences = _create_sequence_trials(run, verdict.run_id, events, tables)
@@ -122,20 +128,33 @@ def collect_trials(directory: Path) -> RunTrials:
     length = max(_MIN_INTERVAL_SECONDS, spec.scenario.duration / _MAX_INTERVAL_COUNT)
     intervals = [Trial(NO_FAULT) for _ in range(max(1, round(load_seconds / length)))]
     damaged: dict[tuple[str, int, int], Trial] = {}
+    sampled_counts: Counter[tuple[Signature, str, bool]] = Counter()
+    sampled_trials: dict[Signature, Trial] = {}
     for finding in read_findings(directory):
         counts[finding.kind] -= 1
         index = math.floor((finding.seconds - begin_seconds) / length)
         trial = intervals[min(max(index, 0), len(intervals) - 1)]
-        for event in list_last_sequence(finding) or _list_open_faults(events, finding):
+        last_events = list_last_sequence(finding)
+        for event in last_events or _list_open_faults(events, finding):
             trial = sequences.get(_get_sequence_key(event), trial)
         if finding.kind not in FILE_KINDS:  # a later sequence may only expose the same damage
             trial = damaged.setdefault((finding.file, finding.block, finding.content), trial)
-        trial.add_finding(finding)
+        signature, is_waived = compute_signature(finding, last_events), finding.waiver is not None
+        trial.add_findings(signature, 1, is_waived)
+        sampled_counts[signature, last_events[-1].id if last_events else "", is_waived] += 1
+        sampled_trials[signature] = trial
+    keys = {event.id: _get_sequence_key(event) for event in events}
+    for item in totals:  # the findings that did not keep their bytes
+        count = item.count - sampled_counts[item.signature, item.event_id, item.is_waived]
+        if (count := min(count, counts[item.signature.kind])) > 0:
+            counts[item.signature.kind] -= count
+            default = sampled_trials.get(item.signature, intervals[-1])
+            trial = sequences.get(keys.get(item.event_id, ""), default)
+            trial.add_findings(item.signature, count, item.is_waived)
     run.trials = [*sequences.values(), *intervals]
-    run.truncated_kinds = sorted(+counts)
+    run.truncated_kinds = [] if totals else sorted(+counts)  # earlier releases wrote no totals
     run.shortfall, run.is_audited = "the run stopped before its verdict", False
     if verdict.phase == "done":
-        evidence = read_json(directory / EVIDENCE_FILE, RunEvidence)
         # Without `probe_on_fail`, a run with findings has no closing probes.
         probes = evidence.probes or (None if spec.probe_on_fail else ProbeEvidence())
         waived = [group for group in evidence.finding_groups if group.waiver is not None]

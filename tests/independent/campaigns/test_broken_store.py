@@ -80,6 +80,20 @@ def test_campaign_stops_until_the_store_heals_again(tmp_path, arguments):
     assert not list((tmp_path / "store").iterdir())
 
 
+def test_campaign_notices_a_store_that_its_last_seed_has_broken(tmp_path, arguments):
+    result = run_stamphunt(*arguments, "--seeds=1-2", exit_code=2)
+    assert "after seed 2, the store did not heal" in result.stderr
+    assert read_verdicts(tmp_path / "all") == [["pass", "fail"], ["fail"] * 3]
+
+
+def test_campaign_says_that_its_first_fault_may_have_broken_the_store(tmp_path, arguments):
+    (tmp_path / "pauses").write_text("\n")
+    run_stamphunt(*arguments, "--seeds=1-2", exit_code=1)
+    assert read_verdicts(tmp_path / "all") == [["fail", "fail"], []]
+    reasons = json.loads((tmp_path / "all/campaign.json").read_text())["reasons"]
+    assert any("seed 1 may have broken it" in reason for reason in reasons), reasons
+
+
 def test_campaign_goes_on_after_a_single_missed_heal(tmp_path, arguments):
     (tmp_path / "transient").touch()
     run_stamphunt(*arguments, exit_code=1)
