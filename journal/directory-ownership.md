@@ -49,11 +49,12 @@ that ends as `pending` writes no last token, and leaves its commit marks.
 
 - A snapshot from during a run that then crashed has the current token. Only the commit marks of that machine expose it, so elsewhere it needs `--moved`.
 - A stop and a resume must use the record before the probe file's copies are compared. A store that repairs on a read can then hide a wrong copy of that file.
-- An outdated copy's verification reads the store before it is refused, and so can make it repair damage. If it is killed before the
-  check, that copy's `status` shows its false findings.
+- A copy's verification first reads the tokens from the replicas, which repairs nothing. If none can be read, an outdated copy is still
+  refused only after its read-back.
 - A volume that is rolled back counts as the original. It is accepted if the record is damaged too, or was removed by `clean`.
 - Two directories that write their tokens within the same milliseconds can both go on, because a session has no compare-and-swap.
-- A directory and etcd that are restored together agree with each other. The nodes then refuse a run, but `clean` does not.
+- A directory and etcd that are restored together agree with each other. So each node records the last continuation that it ran, and
+  all are asked before `clean` deletes anything. Refusing any restored etcd would also have stopped the current directory's `clean`.
 - The inode stays, because only it tells a current copy from its original. The counters of 2d096e4 are still read.
 
 **Replaced tests.** Three tests of `test_missing_state_directory.py` expected "pass --moved" for any copy in a new container. An outdated

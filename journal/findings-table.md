@@ -34,7 +34,6 @@ with enough batches in flight to hide 5 s, a busy coordinator makes its own time
   178 at 100,000 and 240 at 500,000. At a load average of 250 the collector fell 1.8 million findings behind the judges, so batches now run concurrently.
 
 - With all changes, 1,098,886 findings in 151 s of load took 369 MiB at the peak (125 before the first one), and the live count was 8% behind.
-  The closing probes have no measured times, so their 10 stale reads need a waiver without `max_staleness`.
 - On an overloaded machine writes timed out, and 418 blocks were still called `lost_write`. Only a stale read had ordered an
   *unknown* write after the acknowledged one that it overlapped, and the rule looked for acknowledged writes only.
 - The coordinator's peak was 861 MiB, of which 600 came at the very end: it held the reference store's injection log in memory
@@ -61,6 +60,42 @@ Later it showed that eight more faults of a server displaced the cause from the 
 | `test_missing_replica_neither_ends_nor_restores_a_waiver` | Counted and detailed findings take one path, so its two variants are one |
 | Two tests in `test_further_script_damage.py` | They read the inherited actions from the journaled row, since a duplicate has no sample |
 
-**Left.** The gate's trials and the reports' "after" lines still count the sample. A continuation with an `action` waiver keeps the
-earlier runs' damage in memory. After a coordinator's restart, the time of an earlier write is estimated too early by the downtime.
-A cause is not found if it is archived, or more than 256 faults of the replica set back.
+## Staleness
+
+`max_staleness` skipped writes without measured times, and every source but `read`. So 6 stale reads of the closing probes and the
+read-back failed a run whose 17,534 others were waived. The closing probes' records have reference times, which is enough. A read-back
+has only the position at the end of its scan, so its staleness is an upper bound.
+
+Giving every read-back finding a staleness is wrong: a rollback between two overlapping writes is called `stale_read` with
+`may_be_lost`, and a `lost_write` waiver with `max_staleness` then covers it. Only a reply that no replica explains gets one.
+
+One stale read of an overlapping or timed-out write makes correct stored bytes look like a `late_write` or a `reverted_write`, and the
+real defect gives the same history.
+
+| Option | Result |
+|---|---|
+| Call them `stale_read` | Rejected. That is the usual shape of a real `late_write`, also in a store that never serves a stale read |
+| Let the waiver cover them | Rejected: a wrong `pass` for the real defect |
+| Keep the kind, and record how stale the read would have been | Chosen. If a waiver covers such a read, the run is `inconclusive` |
+
+`tests/audit/evidence/test_staleness_waivers.py` has each case with its twin. Across two epochs of the reference clock, the staleness
+is now taken from the host's clock, or is unknown. The closing probes' staleness omits the commit of the read's begin.
+
+## Old faults
+
+| Option | Result |
+|---|---|
+| Never archive a node's last fault of each action | Rejected. It repairs waivers, but not the blame, and the last partition may have cut off another server |
+| Scan the archive for each replica set | Rejected: one scan of the whole file per set, in a flood over a hundred |
+| An index by node and action, loaded at the first finding with eight faults | Chosen. A lookup is a bisection. Its memory grows with the run's store faults, and was not measured at 72 hours |
+
+The run clock stands still without a coordinator, so the time of an earlier write was too early by the downtime. The pairs of position
+and run seconds at which the two clocks diverge are now in the metadata store, which also gives `verify` the times of writes.
+
+## A flood that ended `pending`
+
+It had 9 unplanned faults after its last audit: one for each node of the only machine. The agent decoded the reference store's whole
+injection log in its event loop, and so missed a report, and the coordinator built the verdict after that copy. The log is now loaded in
+a thread, and copied once the verdict is decided. `test_injection_log.py` holds the log back for 7 s.
+
+**Left.** The reports' "after" lines still count the sample. A continuation with an `action` waiver keeps the earlier runs' damage in memory.
