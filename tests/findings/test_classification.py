@@ -240,3 +240,5 @@ def test_staleness_omits_the_jump_between_two_clock_epochs(read_clock, expected_
     )
     operations = [WRITES[0], make_write(NEW, 3, 4, timing=write_timing), read]
     assert investigate_read([CURRENT], operations).staleness_seconds == expected_seconds
+    finding = investigate_read([CURRENT], operations, kind=FindingKind.REVERTED_WRITE)
+    assert finding.ordering_staleness_seconds == (expected_seconds or 0.0)

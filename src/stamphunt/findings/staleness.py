@@ -2,9 +2,15 @@
 
 import math
 from collections.abc import Collection, Sequence
+from typing import NamedTuple
 
 from stamphunt.model.content import make_stamp
 from stamphunt.model.findings import Finding, Operation, Stamp
+
+
+class _Instant(NamedTuple):
+    position: int
+    operation: Operation  # whose end or write fence it is
 
 
 def compute_staleness(
@@ -29,44 +35,52 @@ def compute_staleness(
     if not replacing:
         return None
     first = min(replacing, key=lambda item: item.end or 0)
-    if read and read.timing and first.timing and read.timing.begin_epoch != first.timing.end_epoch:
-        # A new epoch of the reference clock skips positions, so they give no duration.
-        completed_at = first.timing.completed_at
-        if read.timing.clock_id != first.timing.clock_id or completed_at is None:
-            return None
-        return _get_seconds_between(completed_at, read.timing.issued_at)
-    return _get_seconds_between(first.end or 0, read_begin)
+    return _measure_delay(_Instant(first.end or 0, first), read_begin, read)
 
 
 def compute_ordering_staleness(finding: Finding) -> float | None:
-    """Return how stale the reads of the expected contents were, if the found content is right."""
+    """Return how stale the reads of the expected contents were at least, if the found is right."""
     write = _index_writes(finding.operations).get(finding.content)
-    begins = [item.begin for item in finding.operations if item.returned in finding.expected_stamps]
-    if write is None or not begins:
+    reads = [item for item in finding.operations if item.returned in finding.expected_stamps]
+    applied = _list_applied_instants(finding.operations, write) if write else []
+    if not (applied and reads):
         return None
-    applied = _find_applied_position(finding.operations, write)
-    return None if applied is None else _get_seconds_between(applied, max(begins))
+    read = max(reads, key=lambda item: item.begin)
+    return _measure_delay(min(applied, key=lambda item: item.position), read.begin, read) or 0.0
 
 
 def compute_own_staleness(finding: Finding) -> float | None:
-    """Return how stale the finding's read was, if an expected write had replaced its content."""
-    positions = (
-        _find_applied_position(finding.operations, item)
+    """Return how stale the finding's read was at least, if an expected write had been applied."""
+    applied = [
+        instant
         for item in _index_writes(finding.operations).values()
         if Stamp(item.writer, item.sequence) in finding.expected_stamps
-    )
-    if (applied := min(filter(None, positions), default=None)) is None:
+        for instant in _list_applied_instants(finding.operations, item)
+    ]
+    if not applied:
         return None
     read = next(filter(finding.is_violating_read, finding.operations), None)
-    return _get_seconds_between(applied, read.begin if read else finding.position)
+    first = min(applied, key=lambda item: item.position)
+    return _measure_delay(first, read.begin if read else finding.position, read) or 0.0
 
 
-def _find_applied_position(operations: Sequence[Operation], write: Operation) -> int | None:
-    """Return the first position by which `write` had taken effect, if it ever did so legally."""
+def _list_applied_instants(operations: Sequence[Operation], write: Operation) -> list[_Instant]:
+    """Return instants by which `write` had taken effect, if it ever did so legally."""
     stamp = Stamp(write.writer, write.sequence)
-    positions = [write.fence, write.end if write.outcome == "acknowledged" else None]
-    positions += [item.end for item in operations if item.returned == stamp]
-    return min((item for item in positions if item is not None), default=None)
+    pairs = [(write.fence, write), (write.end if write.outcome == "acknowledged" else None, write)]
+    pairs += [(item.end, item) for item in operations if item.returned == stamp]
+    return [_Instant(position, item) for position, item in pairs if position is not None]
+
+
+def _measure_delay(start: _Instant, read_begin: int, read: Operation | None) -> float | None:
+    """A new epoch of the reference clock skips positions. Then only one host's clock can tell."""
+    earlier, later = start.operation.timing, read.timing if read else None
+    if not (earlier and later) or earlier.end_epoch in (None, later.begin_epoch):
+        return _get_seconds_between(start.position, read_begin)
+    is_end = start.position == start.operation.end
+    if is_end and earlier.clock_id == later.clock_id and earlier.completed_at is not None:
+        return _get_seconds_between(earlier.completed_at, later.issued_at)
+    return None
 
 
 def _index_writes(operations: Sequence[Operation]) -> dict[int, Operation]:
