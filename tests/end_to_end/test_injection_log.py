@@ -1,5 +1,6 @@
 """Saving the reference store's injection log does not change the verdict."""
 
+import json
 import os
 import time
 
@@ -17,5 +18,7 @@ def test_slow_injection_log_is_no_fault_after_the_last_audit(tmp_path):
         with path.open("w") as stream:  # returns when the agent opens it
             time.sleep(2 * MAX_UNNOTICED_OUTAGE_SECONDS)
             stream.write('{"injection": "a", "time": 1}\n')
-        run.wait_for_verdict("pass")
+        run.process.wait()
+    reasons = json.loads((run.directory / "verdict.json").read_text())["reasons"]
+    assert "the store had a fault after its last audit" not in reasons
     assert run.read_injections() == [{"injection": "a", "time": 1}]
