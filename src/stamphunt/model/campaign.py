@@ -51,7 +51,7 @@ class SignatureResult(Signature, frozen=True, kw_only=True):
     status: SignatureStatus | None = None  # None without a baseline
     is_confirmed: bool = True  # False: the evidence is too thin to fail the gate, or to pass it
     reason: str = ""
-    finding_count: int  # of the findings that were kept in detail
+    finding_count: int
     waived_count: int
     trial_count: int  # the sequences, or intervals of the load, that had such a finding
     baseline_trial_count: int
