@@ -18,7 +18,7 @@ from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.findings import Finding, FindingGroup, FindingKind, FindingSource
 from stamphunt.model.layout import FILE_SHIFT, Layout
 from stamphunt.model.scenario import Waiver
-from stamphunt.model.signature import SequenceCount, Signature
+from stamphunt.model.signature import SequenceFindings, Signature
 from stamphunt.runtime.disk import sync_directory
 
 HEALABLE_KINDS = (
@@ -256,7 +256,7 @@ class FindingLedger:
             key=lambda item: (-item.count, item.kind, item.source, item.servers, item.waiver or ""),
         )
 
-    def list_sequence_counts(self) -> list[SequenceCount]:
+    def list_sequence_counts(self) -> list[SequenceFindings]:
         """The replaced findings of a cause are subtracted in proportion."""
         totals: Counter[tuple[Signature, str, bool]] = Counter()
         for cause, group in self._groups.items():
@@ -264,7 +264,7 @@ class FindingLedger:
             for (signature, event_id), count in group.added_counts.items():
                 totals[signature, event_id, is_waived] += count * group.count // added_count
         return [
-            SequenceCount(signature, event_id, count, is_waived)
+            SequenceFindings(signature, event_id, count, is_waived)
             for (signature, event_id, is_waived), count in (+totals).items()
         ]
 

@@ -13,7 +13,7 @@ from stamphunt.model.obligations import Obligations
 from stamphunt.model.run import FORMAT_VERSION
 from stamphunt.model.scenario_update import ScenarioUpdate
 from stamphunt.model.scripted_files import FileEvidence
-from stamphunt.model.signature import SequenceCount
+from stamphunt.model.signature import SequenceFindings
 from stamphunt.model.verdict import RunPhase
 
 
@@ -140,7 +140,7 @@ class RunEvidence(Struct, kw_only=True):
     phase: RunPhase
     seconds: float = 0.0  # run seconds from the start to the verdict
     finding_groups: list[FindingGroup] = []
-    sequence_counts: list[SequenceCount] = []  # of all findings, for the gate
+    sequence_counts: list[SequenceFindings] = []  # of all findings, for the gate
     checker_failures: list[str] = []  # why stamphunt itself gave up
     history: HistoryEvidence | None = None
     load: LoadEvidence | None = None

@@ -43,7 +43,7 @@ class Signature(Struct, frozen=True, kw_only=True):
         return ", ".join([*parts, f"after {' + '.join(self.fault_actions) or 'no fault'}"])
 
 
-class SequenceCount(Struct, array_like=True):
+class SequenceFindings(Struct, array_like=True):
     """How many findings with one signature count for one fault sequence."""
 
     signature: Signature

@@ -24,7 +24,7 @@ from stamphunt.model.findings import FILE_KINDS, Finding, FindingKind
 from stamphunt.model.output_files import EVIDENCE_FILE, FAULTS_FILE, REPLAY_FILE
 from stamphunt.model.run import FORMAT_VERSION
 from stamphunt.model.scenario import Scenario, VerdictSettings
-from stamphunt.model.signature import SequenceCount, Signature
+from stamphunt.model.signature import SequenceFindings, Signature
 from stamphunt.model.stored_json import read_json
 from stamphunt.model.toml_file import convert_table
 from stamphunt.report.finding_index import read_findings
@@ -110,7 +110,7 @@ def collect_trials(directory: Path) -> RunTrials:
     if (directory / REPLAY_FILE).exists():
         faults = tomllib.loads((directory / REPLAY_FILE).read_text("utf-8")).get("faults", [])
         tables = convert_table(faults, list[FaultSettings], "faults")
-    events, totals = verdict.faults, list[SequenceCount]()
+    events, totals = verdict.faults, list[SequenceFindings]()
     if verdict.phase == "done":
         evidence = read_json(directory / EVIDENCE_FILE, RunEvidence)
         totals = evidence.sequence_counts
