@@ -373,6 +373,9 @@ def _add_scenario_commands(commands: _Commands) -> None:
         "validate a scenario, and estimate its memory, disk and time",
     )
     validate.add_argument("scenario", metavar="SCENARIO", help=_SCENARIO_HELP)
+    validate.add_argument(
+        "--cluster", type=Path, metavar="FILE", help="also check this file, and size each machine"
+    )
 
 
 def _add_cluster_commands(commands: _Commands) -> None:
@@ -390,3 +393,4 @@ def _add_cluster_commands(commands: _Commands) -> None:
     node.add_argument(
         "--stop-on-end-of-input", action="store_true", help="stop when standard input closes"
     )
+    node.add_argument("--launched", action="store_true", help=argparse.SUPPRESS)  # by `launch`

@@ -1,9 +1,12 @@
 """Rough estimates of what a scenario needs. `journal/scenario-estimates.md` has the constants."""
 
+import itertools
 import math
+from collections import Counter
 
 from msgspec import Struct
 
+from stamphunt.agent.processes import get_machine_index, list_processes
 from stamphunt.deployment.plan import plan_layout
 from stamphunt.faults.requirements import has_disk_fault
 from stamphunt.filestore.options import parse_options
@@ -11,6 +14,8 @@ from stamphunt.filestore.storage import compute_segment_bytes
 from stamphunt.filestore.tree.file_tree import RESERVED_SPACE_BYTES
 from stamphunt.model.fault_settings import count_scheduled_faults
 from stamphunt.model.records import RECORD_SIZE
+from stamphunt.model.roles import ROLES, Role
+from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import MIB, Contract, Phase, Scenario
 from stamphunt.model.units import format_duration, format_size
 from stamphunt.runtime.run_directory import RESERVE_BYTES
@@ -53,6 +58,15 @@ class Estimates(Struct, kw_only=True):
     heal_window_seconds: float
     seconds_on_one_machine: float
     seconds_on_cluster: float
+
+
+class MachineEstimates(Struct, kw_only=True):
+    name: str
+    node_counts: dict[Role, int]
+    process_count: int
+    memory_bytes: int
+    disk_bytes: int  # of stamphunt's own data, before compression
+    store_disk_bytes: int
 
 
 def compute_estimates(scenario: Scenario, server_count: int, contract: Contract) -> Estimates:
@@ -107,6 +121,41 @@ def compute_estimates(scenario: Scenario, server_count: int, contract: Contract)
         seconds_on_one_machine=round(fixed_seconds + disk_seconds),
         seconds_on_cluster=round(fixed_seconds + disk_seconds / server_count),
     )
+
+
+def compute_machine_estimates(spec: RunSpec, totals: Estimates) -> list[MachineEstimates]:
+    """Divide `totals` among the machines of a cluster."""
+    checker, workload = spec.scenario.checker, spec.scenario.workload
+    history_disk = totals.history_disk_bytes - _OUTPUT_DIRECTORY_SIZE
+    history_disk -= _SPOOL_SIZE * workload.client_count
+    history_memory = totals.memory_bytes - _SHARED_MEMORY - totals.process_count * _PROCESS_MEMORY
+    # Each history node saves its shards, and the coordinator's machine gets a further copy.
+    copied_bytes = history_disk // _HISTORY_COPY_COUNT * checker.copy_history
+    disk_per_node: dict[Role, int] = {
+        "coordinator": _OUTPUT_DIRECTORY_SIZE + copied_bytes,
+        "checker": history_disk // checker.node_count,
+        "client": _SPOOL_SIZE * spec.clients_per_host,
+    }
+    process_counts = Counter(get_machine_index(spec, item) for item in list_processes(spec))
+    node_counts = [Counter[Role]() for _ in spec.machine_names]
+    for role in ROLES:
+        for index in spec.machine_indexes[role] if role != "metadata" else ():
+            node_counts[index][role] += 1
+    return [
+        MachineEstimates(
+            name=name,
+            node_counts=dict(counts),
+            process_count=1 + process_counts[index],  # with the agent
+            memory_bytes=_SHARED_MEMORY
+            + (1 + process_counts[index]) * _PROCESS_MEMORY
+            + counts["checker"] * history_memory // checker.node_count,
+            disk_bytes=sum(counts[role] * size for role, size in disk_per_node.items()),
+            store_disk_bytes=counts["server"]
+            * totals.store_disk_bytes
+            // max(len(spec.server_names), 1),
+        )
+        for index, (name, counts) in enumerate(zip(spec.machine_names, node_counts, strict=True))
+    ]
 
 
 def _estimate_server_overhead(scenario: Scenario) -> float:
@@ -168,3 +217,23 @@ def describe_estimates(estimates: Estimates) -> list[str]:
         f"{format_size(_DISK_BYTES_PER_SECOND)}/s per disk)",
     }
     return ["Estimates, over all machines:", *(f"  {key:<14}{text}" for key, text in rows.items())]
+
+
+def describe_machine_estimates(machines: list[MachineEstimates]) -> list[str]:
+    """Return one line for each run of machines with the same estimates."""
+
+    def describe_machine(item: MachineEstimates) -> str:
+        nodes = ", ".join(f"{count} {role}" for role, count in item.node_counts.items())
+        return (
+            f"{nodes or 'no node'}; {item.process_count:,} process(es), "
+            f"{format_size(item.memory_bytes)} of memory, {format_size(item.disk_bytes)} of disk"
+            + f" and {format_size(item.store_disk_bytes)} in the store"
+            * bool(item.store_disk_bytes)
+        )
+
+    lines = ["Estimates, per machine:"]
+    for text, group in itertools.groupby(machines, describe_machine):
+        first, *others = (item.name for item in group)
+        names = f"{first} to {others[-1]} ({len(others) + 1:,})" if others else first
+        lines.append(f"  {names}: {text}")
+    return lines

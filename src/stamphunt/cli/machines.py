@@ -9,7 +9,11 @@ def start_node(arguments: Namespace) -> int:
     from stamphunt.deployment.node import run_node
 
     run_node(
-        arguments.cluster, arguments.name, arguments.host_config, arguments.stop_on_end_of_input
+        arguments.cluster,
+        arguments.name,
+        arguments.host_config,
+        arguments.stop_on_end_of_input,
+        arguments.launched,
     )
     return 0
 

@@ -12,6 +12,7 @@ from msgspec import structs
 from stamphunt.cli.output import print_json, print_lines, print_message
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.fault_settings import FIRST_GENERATED_SECONDS, list_first_seconds
+from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import Contract, Duration, Fraction, Scenario
 from stamphunt.model.scenario_file import convert_scenario, describe_scenario, load_scenario
 from stamphunt.model.scenario_limits import validate_scenario
@@ -74,34 +75,73 @@ def show_scenario(arguments: Namespace) -> int:
 
 
 def check_scenario(arguments: Namespace) -> int:
-    from stamphunt.cli.estimates import compute_estimates, describe_estimates
+    from stamphunt.cli import estimates
     from stamphunt.deployment.plan import check_contract
 
     scenario = resolve_scenario(arguments.scenario, checked_seeds=itertools.count(1))
-    server_count, contract, warnings = _query_store(scenario)
+    server_names, contract, warnings = _query_store(scenario)
     if not scenario.faults and scenario.fault_generator is None:
         warnings.append("the scenario lists no faults")
     with prefix_errors(arguments.scenario):
-        validate_scenario(scenario, server_count)
-        check_contract(contract, server_count or 0)
-    estimates = compute_estimates(scenario, server_count or contract.replica_count, contract)
+        validate_scenario(scenario, None if server_names is None else len(server_names))
+        check_contract(contract, len(server_names or ()))
+    spec = None
+    if arguments.cluster:
+        spec = _check_cluster(arguments.cluster, scenario, contract, server_names, warnings)
+        server_names = spec.server_names
+    server_count = len(server_names or ()) or contract.replica_count
+    totals = estimates.compute_estimates(scenario, server_count, contract)
+    machines = estimates.compute_machine_estimates(spec, totals) if spec else []
     if arguments.json:
-        resolved = describe_scenario(scenario)
-        print_json({"warnings": warnings, "estimates": estimates, "scenario": resolved})
+        result = {
+            "warnings": warnings,
+            "estimates": totals,
+            "scenario": describe_scenario(scenario),
+        }
+        print_json(result | {"machines": machines} if machines else result)
     else:
         notes = [f"Warning: {warning}" for warning in warnings]
-        print_lines([f"{arguments.scenario} is valid.", *notes, "", *describe_estimates(estimates)])
+        lines = [
+            f"{arguments.scenario} is valid.",
+            *notes,
+            "",
+            *estimates.describe_estimates(totals),
+        ]
+        print_lines(lines + (estimates.describe_machine_estimates(machines) if machines else []))
     return 0
 
 
-def _query_store(scenario: Scenario) -> tuple[int | None, Contract, list[str]]:
-    """Return the server count, the contract and warnings. A real store may not be mounted yet."""
+def _check_cluster(
+    path: Path,
+    scenario: Scenario,
+    contract: Contract,
+    server_names: list[str] | None,
+    warnings: list[str],
+) -> RunSpec:
+    """Return the assignment of the nodes, and extend `warnings`. It contacts no machine."""
+    from stamphunt.deployment.cluster_file import load_cluster
+    from stamphunt.deployment.plan import plan_machines
+
+    cluster = load_cluster(path)
+    if server_names is None:
+        server_names = [name for machine in cluster.machines for name in machine.servers]
+    with prefix_errors(path):
+        spec = plan_machines(scenario, cluster, contract, server_names)
+    try:
+        cluster.load_credentials()
+    except ConfigurationError as error:
+        warnings.append(str(error))
+    return spec
+
+
+def _query_store(scenario: Scenario) -> tuple[list[str] | None, Contract, list[str]]:
+    """Return the servers, the contract and warnings. A real store may not be mounted yet."""
     from stamphunt.deployment.plan import resolve_contract
     from stamphunt.targets.registry import load_adapter
 
     try:
         server_names = load_adapter(scenario.target.adapter).get_server_names(scenario)
-        return len(server_names), resolve_contract(scenario), []
+        return server_names, resolve_contract(scenario), []
     except ConfigurationError as error:
         contract = Contract(heal_window=scenario.contract.heal_window or 0.0)
         return None, contract, [f"the store's servers and contract were not checked: {error}"]

@@ -10,13 +10,24 @@ import sys
 import time
 from collections.abc import Collection
 from pathlib import Path
+from typing import NoReturn
 
 from stamphunt.deployment.cluster_file import Cluster, Machine, load_cluster
+from stamphunt.deployment.launch_link import STOP_IF_IDLE_REQUEST, STOP_REQUEST
 from stamphunt.model.errors import ConfigurationError
 
 _RESTART_INTERVAL_SECONDS = 5.0
 _STARTUP_ROUND_COUNT = 12  # later, all nodes may exit together in a power failure
 _STOP_TIMEOUT_SECONDS = 60.0
+_IDLE_STOP_TIMEOUT_SECONDS = 10.0
+
+
+class _TerminatedError(Exception):
+    """SIGTERM has arrived, as at the shutdown of this machine."""
+
+
+def _raise_terminated(*_: object) -> NoReturn:
+    raise _TerminatedError
 
 
 def build_launch_command(cluster: Cluster, cluster_file: Path, machine: Machine) -> list[str]:
@@ -25,7 +36,7 @@ def build_launch_command(cluster: Cluster, cluster_file: Path, machine: Machine)
     A launcher such as ssh hands its arguments to a shell, and one such as `ip netns exec` does
     not. Only arguments that mean the same to both are accepted.
     """
-    arguments = ["node", str(cluster_file.absolute()), machine.name, "--stop-on-end-of-input"]
+    arguments = ["node", str(cluster_file.absolute()), machine.name, "--launched"]
     if machine.host_config:
         arguments += ["--host-config", machine.host_config]
     for argument in arguments:
@@ -36,15 +47,19 @@ def build_launch_command(cluster: Cluster, cluster_file: Path, machine: Machine)
 
 
 def launch_nodes(cluster_file: Path) -> None:
-    """Run until interrupted, and start a node again when it exits, as after a reboot."""
+    """Run until interrupted, and start a node again when it exits, as after a reboot.
+
+    SIGINT stops all nodes, and SIGTERM those that have no running run. No other end of this
+    process stops any.
+    """
     cluster = load_cluster(cluster_file)
     commands = {
         machine.name: build_launch_command(cluster, cluster_file, machine)
         for machine in cluster.machines
     }
     nodes: dict[str, subprocess.Popen[bytes]] = {}
-    for number in (signal.SIGINT, signal.SIGTERM):  # a background job inherits SIGINT as ignored
-        signal.signal(number, signal.default_int_handler)
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # a background job has it ignored
+    signal.signal(signal.SIGTERM, _raise_terminated)
     try:
         for name, command in commands.items():
             nodes[name] = _start_node(command)
@@ -55,15 +70,21 @@ def launch_nodes(cluster_file: Path) -> None:
                 raise ConfigurationError("every node has exited; their messages are above")
             for name, node in nodes.items():
                 if node.poll() is None:
-                    _send_heartbeat(node)
+                    # An idle TCP connection outlives a reboot of its peer. Data gets a reset.
+                    _send_request(node, b"\n")
                 else:
                     node.communicate()
-                    print(f"{name} exited with code {node.returncode}; restarting", file=sys.stderr)
+                    with contextlib.suppress(OSError):  # the terminal may be closed
+                        text = f"{name} exited with code {node.returncode}; restarting"
+                        print(text, file=sys.stderr)
                     nodes[name] = _start_node(commands[name])
     except KeyboardInterrupt:
-        pass
-    finally:
-        _stop_nodes(nodes.values())
+        for node in _stop_nodes(nodes.values(), STOP_REQUEST, _STOP_TIMEOUT_SECONDS):
+            node.kill()
+    except (_TerminatedError, ConfigurationError) as error:
+        _stop_nodes(nodes.values(), STOP_IF_IDLE_REQUEST, _IDLE_STOP_TIMEOUT_SECONDS)
+        if isinstance(error, ConfigurationError):
+            raise
 
 
 def _start_node(command: list[str]) -> subprocess.Popen[bytes]:
@@ -73,22 +94,24 @@ def _start_node(command: list[str]) -> subprocess.Popen[bytes]:
         raise ConfigurationError(f"cannot run launcher {command[0]!r}: {error.strerror}") from error
 
 
-def _send_heartbeat(node: subprocess.Popen[bytes]) -> None:
-    """An idle TCP connection outlives a reboot of its peer. With data to send, it gets a reset."""
+def _send_request(node: subprocess.Popen[bytes], request: bytes) -> None:
     assert node.stdin is not None
-    os.set_blocking(node.stdin.fileno(), False)
-    with contextlib.suppress(BlockingIOError, BrokenPipeError):
-        os.write(node.stdin.fileno(), b"\n")
+    if not node.stdin.closed:
+        os.set_blocking(node.stdin.fileno(), False)
+        with contextlib.suppress(BlockingIOError, BrokenPipeError):
+            os.write(node.stdin.fileno(), request)
 
 
-def _stop_nodes(nodes: Collection[subprocess.Popen[bytes]]) -> None:
-    """A signal would reach only the local end of ssh, so nodes stop when their input closes."""
+def _stop_nodes(
+    nodes: Collection[subprocess.Popen[bytes]], request: bytes, timeout_seconds: float
+) -> list[subprocess.Popen[bytes]]:
+    """Return those that have not exited. A signal would reach only the local end of ssh."""
     for node in nodes:
         assert node.stdin is not None
+        _send_request(node, request)
         node.stdin.close()
-    deadline = time.monotonic() + _STOP_TIMEOUT_SECONDS
+    deadline = time.monotonic() + timeout_seconds
     for node in nodes:
-        try:
+        with contextlib.suppress(subprocess.TimeoutExpired):
             node.wait(max(0.0, deadline - time.monotonic()))
-        except subprocess.TimeoutExpired:
-            node.kill()
+    return [node for node in nodes if node.returncode is None]

@@ -11,6 +11,7 @@ import sys
 import time
 from collections.abc import Callable
 from contextlib import closing
+from functools import partial
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 
@@ -26,6 +27,7 @@ from stamphunt.deployment.cleaning import (
     record_continuation,
 )
 from stamphunt.deployment.cluster_file import Cluster, load_cluster
+from stamphunt.deployment.launch_link import STOP_IF_IDLE_SIGNAL, LaunchLink
 from stamphunt.deployment.machine import MachineRun
 from stamphunt.deployment.machine_agent import run_agent
 from stamphunt.deployment.warmup import load_all_kernels
@@ -51,7 +53,11 @@ _MACHINE_INCARNATION = secrets.token_hex(8)
 
 
 def run_node(
-    cluster_file: Path, machine_name: str, host_config: Path | None, stop_on_end_of_input: bool
+    cluster_file: Path,
+    machine_name: str,
+    host_config: Path | None,
+    stop_on_end_of_input: bool,
+    is_launched: bool,
 ) -> None:
     cluster = load_cluster(cluster_file)
     names = [machine.name for machine in cluster.machines]
@@ -60,9 +66,30 @@ def run_node(
     cluster.load_credentials()
     config = load_host_config(host_config)
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {machine_name}: %(message)s")
+    if not is_launched:
+        _serve_runs(cluster, machine_name, config, partial(_wait_for_input, stop_on_end_of_input))
+        return
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    signal.signal(STOP_IF_IDLE_SIGNAL, signal.SIG_IGN)  # until it knows whether a run is running
+    Path(cluster.data_directory).mkdir(parents=True, exist_ok=True)
+    link = LaunchLink(Path(cluster.data_directory, f"{machine_name}.log"))
+    if not link.follow_running_node():
+        with link.redirect_output():
+            _serve_runs(cluster, machine_name, config, partial(link.serve_launcher, os.getpid()))
+
+
+def _wait_for_input(stop_on_end_of_input: bool, timeout_seconds: float) -> None:
+    inputs = [sys.stdin] if stop_on_end_of_input else []
+    if select.select(inputs, [], [], timeout_seconds)[0] and not os.read(0, 4096):
+        signal.raise_signal(signal.SIGTERM)
+
+
+def _serve_runs(
+    cluster: Cluster, machine_name: str, config: HostConfig, wait_for_input: Callable[[float], None]
+) -> None:
     load_all_kernels()
     stop_signals: list[int] = []
-    for number in list_stop_signals():
+    for number in (*list_stop_signals(), STOP_IF_IDLE_SIGNAL):
         signal.signal(number, lambda received, _: stop_signals.append(received))
     logger.info("waiting for a run")
     announcer = Announcer(cluster)
@@ -74,7 +101,7 @@ def run_node(
     outages, has_scripted_files = OutageCounter(), False
     outages.record_answer()  # an outage counts from here
     try:
-        while not stop_signals:
+        while set(stop_signals) <= {STOP_IF_IDLE_SIGNAL}:
             try:
                 latest = announcer.poll_announcement()
                 if latest and latest != announced:
@@ -99,9 +126,11 @@ def run_node(
                     agent = _start_process(_undo_faults, others[0], config)
                 elif latest:
                     agent = _start_agent(cluster, machine_name, config, latest, spec, outages)
-            inputs = [sys.stdin] if stop_on_end_of_input else []
-            if select.select(inputs, [], [], _POLL_INTERVAL_SECONDS)[0] and not os.read(0, 4096):
-                break
+            if STOP_IF_IDLE_SIGNAL in stop_signals:
+                if not (latest and latest.is_running):
+                    break
+                stop_signals.remove(STOP_IF_IDLE_SIGNAL)
+            wait_for_input(_POLL_INTERVAL_SECONDS)
     finally:
         _stop_agent(agent)
 

@@ -122,6 +122,21 @@ def plan_run(
     return structs.replace(spec, retired_servers=_list_retired_servers(spec))
 
 
+def plan_machines(
+    scenario: Scenario, cluster: Cluster, contract: Contract, server_names: list[str]
+) -> RunSpec:
+    """Assign the nodes as `plan_run` does, but without access to the store."""
+    spec = RunSpec(
+        scenario=scenario,
+        layout=plan_layout(scenario),
+        contract=contract,
+        server_names=server_names,
+        metadata_names=_list_metadata_names(scenario, cluster, HostConfig()),
+        endpoints={},
+    )
+    return _assign_machines(spec, cluster)
+
+
 def _list_retired_servers(spec: RunSpec) -> tuple[int, ...]:
     """The plan has them, because a server's machine may be unable to query the store."""
     scenario = spec.scenario
