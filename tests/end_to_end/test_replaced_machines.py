@@ -19,6 +19,7 @@ pytestmark = requires_etcd
 
 ROLES = [["checker"]] * 3 + [["client"]] * 2 + [["server"]]
 HISTORY_MACHINE, CLIENT_MACHINE = 1, 3
+FIRST_SEGMENTS = {"0-1", "1-1", "2-1"}  # the first epoch of each shard
 SETTINGS = {
     "duration": "1h",
     "target": {"server_count": 3},
@@ -115,7 +116,6 @@ def test_run_outlives_its_launcher_and_takes_in_replaced_machines(request, tmp_p
         nodes = machines.list_nodes()
         end_launcher(machines, signal.SIGHUP)
 
-        first_segments = wait_until(lambda: list_segments(machines, HISTORY_MACHINE))
         for index in HISTORY_MACHINE, CLIENT_MACHINE:
             machines.destroy_machine(index)
         run.wait_for_status(lambda status: list_down_nodes(status) >= {"checker-1", "client-0"})
@@ -128,7 +128,7 @@ def test_run_outlives_its_launcher_and_takes_in_replaced_machines(request, tmp_p
             "client": lambda: machines.read_metric(run, "relay-0", "relay_block_writes_ack"),
             "leader": lambda: machines.read_metric(run, "journal-1", "journal_led_shards"),
             "judge": lambda: machines.read_metric(run, "judge-1", "judged_records"),
-            "copies": lambda: list_segments(machines, HISTORY_MACHINE) >= first_segments,
+            "copies": lambda: list_segments(machines, HISTORY_MACHINE) >= FIRST_SEGMENTS,
             "timeline": lambda: not list_down_nodes(run.read_status()),
         }
         for name, condition in conditions.items():
