@@ -9,6 +9,7 @@ import time
 
 import psutil
 
+from tests.end_to_end.test_updates import UNTIMED_LIMITS
 from tests.independent.cluster_harness import send_signal
 from tests.support.etcd import requires_etcd
 from tests.support.machines import Machines
@@ -18,19 +19,12 @@ from tests.support.runs import COMMAND, Run, is_alive, wait_until
 pytestmark = requires_etcd
 
 ROLES = [["checker"]] * 3 + [["client"]] * 2 + [["server"]]
-HISTORY_MACHINE, CLIENT_MACHINE = 1, 3
-FIRST_SEGMENTS = {"0-1", "1-1", "2-1"}  # the first epoch of each shard
+REPLACED_MACHINES = HISTORY_MACHINE, CLIENT_MACHINE = 1, 3
 SETTINGS = {
     "duration": "1h",
     "target": {"server_count": 3},
     "workload": {"block_writes_per_second": 200},
-    # The test's steps take as long as the machine needs, so no share of the time is known.
-    "verdict": {
-        "min_load_fraction": 0,
-        "min_narrow_bound_fraction": 0,
-        "max_unchecked_fraction": 1,
-        "max_unobserved_fraction": 1,
-    },
+    "verdict": UNTIMED_LIMITS,
 }
 SCRAPER = """
 import ssl, sys, urllib.request
@@ -103,8 +97,13 @@ def list_down_nodes(status):
     return {event["node"] for event in status["faults"] if event["end_seconds"] is None}
 
 
-def list_segments(machines, index):
-    return {path.name for path in machines.get_data_directory(index).rglob("segments/*")}
+def has_all_segments(machines):
+    """Return whether the replaced history node has each shard's segments of a surviving one."""
+    expected, found = (
+        {path.name for path in machines.get_data_directory(index).glob("nodes/*/*/segments/*")}
+        for index in (0, HISTORY_MACHINE)
+    )
+    return {name.split("-")[0] for name in expected} == {"0", "1", "2"} and found >= expected
 
 
 def test_run_outlives_its_launcher_and_takes_in_replaced_machines(request, tmp_path):
@@ -116,11 +115,11 @@ def test_run_outlives_its_launcher_and_takes_in_replaced_machines(request, tmp_p
         nodes = machines.list_nodes()
         end_launcher(machines, signal.SIGHUP)
 
-        for index in HISTORY_MACHINE, CLIENT_MACHINE:
+        for index in REPLACED_MACHINES:
             machines.destroy_machine(index)
         run.wait_for_status(lambda status: list_down_nodes(status) >= {"checker-1", "client-0"})
         run.wait_for_load_seconds(run.read_status()["timings"]["load_seconds"] + 12)
-        for index in HISTORY_MACHINE, CLIENT_MACHINE:
+        for index in REPLACED_MACHINES:
             machines.connect_machine(index, f"192.0.2.{100 + index}")
         start = time.monotonic()
         machines.start_nodes()  # it takes over the four nodes that are running
@@ -128,13 +127,13 @@ def test_run_outlives_its_launcher_and_takes_in_replaced_machines(request, tmp_p
             "client": lambda: machines.read_metric(run, "relay-0", "relay_block_writes_ack"),
             "leader": lambda: machines.read_metric(run, "journal-1", "journal_led_shards"),
             "judge": lambda: machines.read_metric(run, "judge-1", "judged_records"),
-            "copies": lambda: list_segments(machines, HISTORY_MACHINE) >= FIRST_SEGMENTS,
+            "copies": lambda: has_all_segments(machines),
             "timeline": lambda: not list_down_nodes(run.read_status()),
         }
         for name, condition in conditions.items():
             wait_until(condition)
             print(f"{name} after {time.monotonic() - start:.1f} s")
-        kept = [index for index in range(len(ROLES)) if index not in (1, 3)]
+        kept = [index for index in range(len(ROLES)) if index not in REPLACED_MACHINES]
         assert [machines.list_nodes()[index] for index in kept] == [nodes[index] for index in kept]
 
         subprocess.run([*machines.hub_prefix, *COMMAND, "finish", run.directory])

@@ -7,8 +7,18 @@ from tests.support.etcd import requires_etcd
 from tests.support.machines import Machines
 from tests.support.runs import COMMAND, SMALL_SCENARIO, Run
 
-FIRST = {"duration": "1h", "workload": {"block_writes_per_second": 100}}
-CHANGED = {
+# A test that waits for events takes as long as the machine needs, so it knows no share of the time.
+UNTIMED_LIMITS = {
+    "min_load_fraction": 0,
+    "min_fault_fraction": 0,
+    "min_narrow_bound_fraction": 0,
+    "max_error_fraction": 1,
+    "max_stall_fraction": 1,
+    "max_unchecked_fraction": 1,
+    "max_unobserved_fraction": 1,
+}
+FIRST = {"duration": "1h", "workload": {"block_writes_per_second": 100}, "verdict": UNTIMED_LIMITS}
+CHANGED = FIRST | {
     "duration": "2h",
     "workload": {"block_writes_per_second": 250},
     "faults": [{"action": "kill", "nodes": [1], "every": "4s", "duration": "1s"}],
