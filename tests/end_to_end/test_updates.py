@@ -1,11 +1,16 @@
 """`stamphunt update` with real processes. `coordinator/test_simulated_updates.py` has the rest."""
 
+import signal
 import subprocess
 
+import psutil
+
 from benchmarks.support.scenarios import format_scenario, merge_settings
+from tests.end_to_end.test_failover import count_standby_terms
+from tests.independent.cluster_harness import send_signal
 from tests.support.etcd import requires_etcd
 from tests.support.machines import Machines
-from tests.support.runs import COMMAND, SMALL_SCENARIO, Run
+from tests.support.runs import COMMAND, SMALL_SCENARIO, Run, is_alive, wait_until
 
 # A test that waits for events takes as long as the machine needs, so it knows no share of the time.
 UNTIMED_LIMITS = {
@@ -74,7 +79,7 @@ def test_update_outlasts_a_stop_and_refuses_other_changes(tmp_path):
 
 
 @requires_etcd
-def test_update_from_any_machine_is_checked_by_the_machine_of_its_fault(tmp_path):
+def test_cluster_checks_an_update_on_its_machines_and_keeps_it_after_a_takeover(tmp_path):
     with Machines(tmp_path) as machines, Run(tmp_path, machines.hub_prefix) as run:
         run.start_scenario(FIRST, "--cluster", machines.cluster_file).wait_for_load_seconds(1)
         options = machines.cluster_file, ["ip", "netns", "exec", machines.names[3]]
@@ -83,6 +88,12 @@ def test_update_from_any_machine_is_checked_by_the_machine_of_its_fault(tmp_path
         assert exit_code == 2 and f"machine {machines.names[1]}: faults[0]" in output, output
         assert send_update(run, CHANGED, *options)[0] == 0
         wait_for_changed_load(run, 0)
-        assert send_update(run, ENDED, None, machines.hub_prefix)[0] == 0
-        verdict = run.wait_for_verdict("pass")
-        assert len(verdict["scenario_updates"]) == 2
+        processes = [psutil.Process(run.process.pid), *run.list_processes()]
+        send_signal([process.pid for process in processes], signal.SIGKILL)
+        wait_until(lambda: not any(map(is_alive, processes)))
+        wait_until(lambda: count_standby_terms(tmp_path))
+        exit_code, output = send_update(run, ENDED, None, machines.hub_prefix)
+        assert exit_code == 0 and "duration from 2 h to" in output, output
+        verdict = machines.query_json(4, "attach", "--output-directory", tmp_path / "copy")
+    assert verdict["verdict"] == "pass", verdict["reasons"]
+    assert [len(update["changes"]) for update in verdict["scenario_updates"]] == [4, 1]

@@ -62,12 +62,22 @@ def read_run_status(run: MachineRun) -> tuple[Verdict, bool]:
 
 def read_standby_status(directory: Path) -> Verdict | None:
     """Return the status of the directory's run, if the cluster has gone on without its command."""
-    spec = read_spec(directory)
-    with suppress(ConfigurationError):
-        run, is_running = locate_announced_run((directory / CLUSTER_LINK).readlink())
-        if (run.spec.layout, run.spec.continuation_index) == (spec.layout, spec.continuation_index):
-            status = read_run_status(run)[0]
-            return status if is_running or status.phase == "done" else None
+    if located := _locate_cluster_run(directory):
+        with suppress(ConfigurationError):
+            status = read_run_status(located[0])[0]
+            return status if located[1] or status.phase == "done" else None
+    return None
+
+
+def _locate_cluster_run(directory: Path) -> tuple[MachineRun, bool] | None:
+    """Like `locate_announced_run`, if that is the directory's run and its cluster answers."""
+    spec, link = read_spec(directory), directory / CLUSTER_LINK
+    if link.is_symlink():
+        with suppress(ConfigurationError):
+            run, is_running = locate_announced_run(link.readlink())
+            found = run.spec.layout, run.spec.continuation_index
+            if found == (spec.layout, spec.continuation_index):
+                return run, is_running
     return None
 
 
@@ -118,9 +128,10 @@ def _require_running_run(location: Path) -> MachineRun:
             f"{location} is a campaign's directory; name the directory of a running run: "
             f"{', '.join(paths) or 'none is running'}"
         )
-    run = locate_live_run(location)
-    if run is None:
-        read_spec(location)
+    if run := locate_live_run(location):
+        return run
+    run, is_running = _locate_cluster_run(location) or (None, False)  # a standby may coordinate it
+    if not (run and is_running):
         raise ConfigurationError(f"the run in {location} is not running")
     return run
 
