@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec import structs
 
-from stamphunt.audit.files.inspection import FileExtent, ScriptInspection
+from stamphunt.audit.files.inspection import UNLISTED_SERVER, FileExtent, ScriptInspection
 from stamphunt.audit.files.reporter import FileReporter
 from stamphunt.judge.files.entries import (
     FileAnswer,
@@ -40,3 +40,13 @@ def test_legal_copy_that_differs_is_wrong_only_after_its_script(source, expected
     reporter = FileReporter(SPEC, None, faults, inspector)
     finding = reporter.build_finding(entry, illegal, source, inspection)
     assert [replica.state for replica in finding.replicas] == ["correct", expected, "wrong"]
+
+
+def test_each_copy_that_an_extent_lacks_has_a_digest():
+    extent, query = FileExtent("a", 0), FileQuery(QueryKind.STAT, "a")
+    copies = {(extent, UNLISTED_SERVER): [SimpleNamespace(query=query, answer=FileAnswer())]}
+    one, two = (
+        ScriptInspection(copies=copies, unlisted_counts={extent: count}).compute_digests((1, 2))
+        for count in (1, 2)
+    )
+    assert one < two

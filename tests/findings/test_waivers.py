@@ -289,8 +289,10 @@ def test_run_measures_the_staleness_that_a_waiver_limits(tmp_path):
     settings = {"duration": "5s", "contract": {"heal_window": "3s"}, "waivers": [waiver]}
     with Run(tmp_path).start_scenario(settings, "--bug", "stale_replica=0.3") as run:
         run.wait_for_verdict("fail")
+    # If only an earlier read orders two writes, that read may be the stale one.
+    keys = "staleness_seconds", "ordering_staleness_seconds"
     results = {
-        (item["staleness_seconds"] <= 0.01, item["waiver"])
+        (any(item[key] is not None and item[key] <= 0.01 for key in keys), item["waiver"])
         for item in run.read_findings()
         if item["kind"] == "stale_read" and item["staleness_seconds"] is not None
     }

@@ -28,7 +28,7 @@ from stamphunt.model.evidence import AuditEvidence, HistoryEvidence, RunEvidence
 from stamphunt.model.layout import Layout, make_address
 from stamphunt.model.output_files import EVIDENCE_FILE, VERDICT_FILE, VERIFY_NOTES_DIRECTORY
 from stamphunt.model.run import RunSpec
-from stamphunt.model.scenario import Consistency
+from stamphunt.model.scenario import Consistency, Waiver
 from stamphunt.model.stored_json import read_json
 from stamphunt.model.verdict import Verdict
 
@@ -38,6 +38,11 @@ __all__ = [
     "export_history",
     "resolve_address",
 ]
+
+_SKIPPED_CHECKS_REASON = (
+    "the run skipped checks after its first unwaived finding, as `--stop-on-fail`, `verify` and "
+    "earlier releases do; repeat it with these waivers"
+)
 
 
 def resolve_address(layout: Layout, file: str, block: int) -> int:
@@ -55,9 +60,16 @@ def resolve_address(layout: Layout, file: str, block: int) -> int:
     return make_address(int(match[1]), block)
 
 
-def check_saved_run(run_directory: Path, consistency: Consistency | None = None) -> CheckResult:
-    """Judge the saved log again, and add what the run's audit and investigations journaled."""
+def check_saved_run(
+    run_directory: Path, consistency: Consistency | None = None, waivers: list[Waiver] | None = None
+) -> CheckResult:
+    """Judge the saved log again, and add what the run's audit and investigations journaled.
+
+    `waivers` replace the run's.
+    """
     spec, shards = open_saved_run(run_directory)
+    if waivers is not None:
+        spec = structs.replace(spec, scenario=structs.replace(spec.scenario, waivers=waivers))
     consistency = consistency or spec.contract.consistency
     ledger = FindingLedger(spec.layout, spec.scenario.waivers, spec.continuation_index)
     with tempfile.TemporaryDirectory(prefix="stamphunt-") as temporary_directory:
@@ -84,6 +96,8 @@ def check_saved_run(run_directory: Path, consistency: Consistency | None = None)
             f"the saved history has {operation_count:,} block operations, "
             f"but the run judged at least {expected_count:,}"
         )
+    if waivers is not None and _has_skipped_checks(evidence):
+        evidence.checker_failures.append(_SKIPPED_CHECKS_REASON)
     verdict, reasons = decide_verdict(
         spec,
         structs.replace(
@@ -98,10 +112,16 @@ def check_saved_run(run_directory: Path, consistency: Consistency | None = None)
         consistency=consistency,
         finding_count=ledger.count,
         operation_count=operation_count,
+        finding_groups=ledger.get_groups(),
         obligations=evidence.obligations
         | sum_reports([replay.heal_report for replay in replays], spec.continuation_index),
         findings=ledger.get_sorted_findings(),
     )
+
+
+def _has_skipped_checks(evidence: RunEvidence) -> bool:
+    has_failed = any(group.waiver is None for group in evidence.finding_groups)
+    return has_failed and evidence.stops_at_finding
 
 
 def _iterate_violations(events: EventLog) -> Iterator[list[Violation]]:

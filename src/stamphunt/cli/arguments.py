@@ -156,7 +156,7 @@ def _add_run_commands(commands: _Commands) -> None:
     run.add_argument(
         "--probe-on-fail",
         action="store_true",
-        help="carry out the closing probes and the last comparison despite findings",
+        help="let the closing probes of a failed run overwrite damaged blocks",
     )
     run.add_argument(
         "--earlier-coverage",
@@ -331,7 +331,15 @@ def _add_history_commands(commands: _Commands) -> None:
         metavar="HISTORY",
         help=f"a JSON Lines file, - for standard input, or {_RUN_HELP}",
     )
-    check.add_argument(
+    changes = check.add_mutually_exclusive_group()
+    changes.add_argument(
+        "--waivers",
+        type=Path,
+        metavar="FILE",
+        help="decide a saved run again with the [[waivers]] of this TOML file in place of its own; "
+        "the first verdict stays, and the run's reports show both",
+    )
+    changes.add_argument(
         "--consistency",
         choices=["regular", "linearizable"],
         help="(default: regular for a file, and the run's contract for a directory)",

@@ -97,13 +97,12 @@ class EvidenceCollector:
     def can_pass(self) -> bool:
         """Return False if the findings, the audit or the history already rule out `pass`.
 
-        With `probe_on_fail`, that is the `pass` of a gate, which may accept any finding.
+        A gate or `check --waivers` may accept any finding of a run afterwards.
         """
         ledger = self._components.collector.ledger
         has_gaps = bool(self._components.watchdog.lost_shards)
-        spec = self._components.context.spec
-        is_acceptable = spec.probe_on_fail or ledger.count == ledger.waived_count
-        return self.is_audited() and not has_gaps and is_acceptable
+        stops = self._components.context.stops_at_finding and ledger.count > ledger.waived_count
+        return self.is_audited() and not has_gaps and not stops
 
     def build_evidence(self, faults: FaultEvidence | None) -> RunEvidence:
         """`faults` is a result of `build_fault_evidence`."""
@@ -131,6 +130,7 @@ class EvidenceCollector:
             phase=state.phase,
             seconds=state.get_seconds_between("starting", "done", now),
             finding_groups=components.collector.ledger.get_groups(),
+            stops_at_finding=components.context.stops_at_finding,
             checker_failures=failures + ([] if self._history else self._describe_history_gaps()),
             history=self._history,
             load=load if "drain" in state.phase_begin_seconds else None,

@@ -15,6 +15,7 @@ from stamphunt.audit.scheduler.routes import list_abandoned_hosts
 from stamphunt.audit.scope import Ranges
 from stamphunt.coordinator.lost_hosts import select_lost_hosts
 from stamphunt.metadata.stored_value import StoredValue
+from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.evidence import ProbeEvidence
 from stamphunt.model.layout import BLOCK_MASK, Layout, make_address, split_address
 from stamphunt.model.placement import Placement
@@ -31,6 +32,7 @@ _RETRY_DELAY_SECONDS = 0.5
 _CALL_MARGIN_SECONDS = 5.0
 _CONCURRENT_PROBE_COUNT = 64
 _MAX_PROBED_FILE_COUNT = 256
+_MAX_PROBE_DISTANCE = 4096  # in blocks, from a damaged block to the one that is probed instead
 _NEIGHBOR_BYTES = 128 << 10  # on each side of a written block
 
 
@@ -55,6 +57,21 @@ def add_neighbors(layout: Layout, addresses: list[int]) -> Ranges:
         np.maximum(centers - count, file_starts),
         np.minimum(centers + count + 1, file_starts + layout.file_blocks),
     ).coalesce()
+
+
+def _find_intact_block(
+    layout: Layout,
+    placement: Placement,
+    address: int,
+    select_damaged: Callable[[Int64Array], BoolArray],
+) -> int | None:
+    """Return `address`, or else the nearest undamaged block of its extent."""
+    block = address & BLOCK_MASK
+    start = block - block % placement.unit_blocks
+    end = min(start + placement.unit_blocks, layout.file_blocks, block + _MAX_PROBE_DISTANCE)
+    offsets = np.arange(max(start, block - _MAX_PROBE_DISTANCE), end) - block
+    offsets = offsets[~select_damaged(address + offsets)]
+    return address + int(offsets[np.abs(offsets).argmin()]) if len(offsets) else None
 
 
 class ClosingProbes:
@@ -83,8 +100,13 @@ class ClosingProbes:
         """The last error of each probe that is being retried."""
         return {subject: error for subject, error in self._errors.items() if error}
 
-    async def run(self, placement: Placement, failed_addresses: Collection[int]) -> ProbeEvidence:
-        """Retry failed calls until cancelled."""
+    async def run(
+        self,
+        placement: Placement,
+        failed_addresses: Collection[int],
+        select_damaged: Callable[[Int64Array], BoolArray] | None = None,
+    ) -> ProbeEvidence:
+        """Retry failed calls until cancelled. No block that `select_damaged` marks is written."""
         layout, clients = self._spec.layout, self._clients
         self._lost_hosts |= list_abandoned_hosts(self._faults)
         set_addresses = select_set_addresses(layout, placement)
@@ -99,24 +121,35 @@ class ClosingProbes:
             make_address(file_index, ~block % layout.file_blocks)
             for block, file_index in (divmod(client, layout.file_count) for client in clients)
         ]
+        targets = {
+            address: _find_intact_block(layout, placement, address, select_damaged)
+            if select_damaged
+            else address
+            for address in (*subjects, *route_addresses)
+        }
+        addresses = {address for address in targets.values() if address is not None}
         earlier = await self.unaudited_addresses.load_value()
-        await self.unaudited_addresses.save_value(sorted({*earlier, *subjects, *route_addresses}))
+        await self.unaudited_addresses.save_value(sorted({*earlier, *addresses}))
         probes = [
-            self._run_probe(
-                describe_route(self._spec, client),
-                address,
-                [client],
-            )
+            self._run_probe(describe_route(self._spec, client), targets[address], [client])
             for client, address in enumerate(route_addresses)
         ]
         for first, (address, subject) in zip(itertools.cycle(clients), subjects.items()):
-            probes.append(self._run_probe(subject, address, [*clients[first:], *clients[:first]]))
+            order = [*clients[first:], *clients[:first]]
+            probes.append(self._run_probe(subject, targets[address], order))
         results = await gather_results(probes)
-        is_complete = all(results[len(clients) :])
+        failures = []
+        if skipped_count := sum(address is None for address in targets.values()):
+            failures.append(
+                f"{skipped_count:,} closing probe(s) were skipped, because they would overwrite "
+                "damaged blocks; `run --probe-on-fail` allows that"
+            )
+        elif not all(results[len(clients) :]):
+            failures.append("no client host was left for the closing probes")
         return ProbeEvidence(
             replica_set_count=len(set_addresses),
             route_count=sum(results[: len(clients)]),
-            failures=[] if is_complete else ["no client host was left for the closing probes"],
+            failures=failures,
         )
 
     async def read_blocks(self, addresses: list[int]) -> None:
@@ -134,8 +167,10 @@ class ClosingProbes:
 
         await gather_results(map(read_block, itertools.cycle(clients), addresses))
 
-    async def _run_probe(self, subject: str, address: int, clients: list[int]) -> bool:
+    async def _run_probe(self, subject: str, address: int | None, clients: list[int]) -> bool:
         """Use the first of `clients` whose host is not lost. Return False if there is none."""
+        if address is None:
+            return False
         self._errors[subject] = ""
         for client in clients:
             write, read = ClosingCall(client, address, True), ClosingCall(client, address, False)

@@ -205,7 +205,7 @@ class ScriptedFiles:
     async def judge_late_entries(self) -> None:
         """Call it after the faults with a finite duration have ended."""
         has_failed = self._environment.ledger.has_final_failure()
-        is_decided = (has_failed and not self._context.spec.probe_on_fail) or any(
+        is_decided = (has_failed and self._context.stops_at_finding) or any(
             item.pending_reasons or item.blocked_calls for item in self._host_evidence
         )
         if self.final_evidence is not None and not is_decided:

@@ -291,7 +291,7 @@ class StepRunner:
         await self._evidence.record_exemptions()
 
     async def _probe_store(self) -> None:
-        """Leave a store that cannot pass as it is, so that its damage can be inspected."""
+        """Leave the damage of a failed run as it is, so that it can be inspected."""
         components = self._components
         if self._evidence.can_pass() and await self._final_reads.repeat_reads():
             await self._judge_last_records()
@@ -300,7 +300,12 @@ class StepRunner:
         if self._evidence.can_pass():
             placement = await components.target.get_placement()
             addresses = components.recorder.statistics.failed_write_addresses
-            self._evidence.record_probes(await self._probes.run(placement, addresses))
+            ledger = components.collector.ledger
+            is_kept = ledger.count > ledger.waived_count and not self._context.spec.probe_on_fail
+            select_damaged = ledger.select_damaged if is_kept else None
+            self._evidence.record_probes(
+                await self._probes.run(placement, addresses, select_damaged)
+            )
 
     async def _audit_probe_file(self) -> None:
         await self._components.collector.report(await self._probe_file_audit.run(), [])

@@ -16,6 +16,7 @@ from stamphunt.runtime.run_directory import (
     read_unwaived_damage,
     read_verdict,
 )
+from stamphunt.runtime.waiver_checks import add_waiver_checks
 
 
 def read_status(location: Path) -> Verdict:
@@ -39,12 +40,12 @@ def read_local_status(location: Path) -> Verdict:
         verdict.reasons.append(
             make_printable(f"this is the result of `stamphunt verify`, in {results}")
         )
-        return verdict
+        return add_waiver_checks(location, verdict)
     is_running = get_running_pid(location) is not None
     if is_running:
         with contextlib.suppress(ConfigurationError):
             return read_verdict(location)
-    status = read_latest_verdict(location)
+    status = add_waiver_checks(location, read_latest_verdict(location))
     return status if is_running or (location / VERDICT_FILE).exists() else mark_as_stopped(status)
 
 

@@ -15,7 +15,7 @@ from stamphunt.findings.sample import SampleBudget, SampleClass
 from stamphunt.findings.table import AuditStage, FindingFacts, FindingTable
 from stamphunt.findings.waivers import WaiverMatch, WaiverSet, WaiverState
 from stamphunt.model.arrays import BoolArray, Int64Array
-from stamphunt.model.findings import Finding, FindingGroup, FindingKind, FindingSource
+from stamphunt.model.findings import FILE_KINDS, Finding, FindingGroup, FindingKind, FindingSource
 from stamphunt.model.layout import FILE_SHIFT, Layout
 from stamphunt.model.scenario import Waiver
 from stamphunt.model.signature import SequenceFindings, Signature
@@ -128,6 +128,13 @@ class FindingLedger:
             and self._waived_kinds.isdisjoint(_list_replacing_kinds(cause))
             for cause, group in self._groups.items()
         )
+
+    def select_damaged(self, addresses: Int64Array) -> BoolArray:
+        """Mark the blocks that have a finding, or whose file has one about its name or size."""
+        groups = (group for cause, group in self._groups.items() if cause.kind in FILE_KINDS)
+        files = [index for group in groups for index in +group.counts_by_file]
+        is_damaged = self._observations.select_addresses(addresses)
+        return is_damaged | np.isin(addresses >> FILE_SHIFT, files)
 
     def number_rows(self, table: FindingTable, stage: AuditStage = AuditStage.LOAD) -> FindingTable:
         """Set the facts that depend on the moment of the report, before `table` is journaled."""

@@ -26,6 +26,14 @@ class PairSet:
     def select_present(self, addresses: Int64Array, contents: Int64Array) -> BoolArray:
         return self._find_keys(_pack_keys(addresses, contents))
 
+    def select_addresses(self, addresses: Int64Array) -> BoolArray:
+        """Mark the `addresses` that are in the set with any content."""
+        starts, ends = (_pack_keys(addresses + n, np.zeros_like(addresses)) for n in (0, 1))
+        is_present = np.zeros(len(addresses), np.bool_)
+        for run in (*self._spilled, *self._resident):
+            is_present |= run.searchsorted(starts) < run.searchsorted(ends)
+        return is_present
+
     def add(self, addresses: Int64Array, contents: Int64Array) -> BoolArray:
         """Insert the pairs, and return what `select_new` would have returned before."""
         run, is_new = self._find_new_keys(addresses, contents)

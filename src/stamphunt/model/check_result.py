@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from stamphunt.model.findings import Finding, FindingKind
+from stamphunt.model.findings import Finding, FindingGroup, FindingKind
 from stamphunt.model.obligations import Obligations
 from stamphunt.model.run import FORMAT_VERSION
 from stamphunt.model.scenario import Consistency
@@ -46,4 +46,6 @@ class CheckResult(Struct, kw_only=True):
     finding_count: int  # exact; `findings` may be shorter
     operation_count: int  # reads and writes, per block
     findings: list[Finding] | list[HistoryFinding]  # of a saved run, or of a JSON Lines file
+    finding_groups: list[FindingGroup] = []  # of a saved run
+    warnings: list[str] = []  # the saved run's decisions with other waivers
     obligations: Obligations = {}  # the heal rule's are replayed, and the others are the run's

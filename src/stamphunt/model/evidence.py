@@ -141,6 +141,8 @@ class RunEvidence(Struct, kw_only=True):
     seconds: float = 0.0  # run seconds from the start to the verdict
     finding_groups: list[FindingGroup] = []
     sequence_counts: list[SequenceFindings] = []  # of all findings, for the gate
+    # Whether an unwaived finding ended the checks, so that no later waiver can give `pass`.
+    stops_at_finding: bool = True
     checker_failures: list[str] = []  # why stamphunt itself gave up
     history: HistoryEvidence | None = None
     load: LoadEvidence | None = None

@@ -46,6 +46,7 @@ VERIFY_DIRECTORY = "verify"
 VERIFY_NOTES_DIRECTORY = f"{VERIFY_DIRECTORY}/notes"  # a verification does not journal its findings
 # A failed verification after which the owner record did not prove the directory to be current.
 REFUSED_VERIFY_DIRECTORY = "refused-verify"
+WAIVER_CHECKS_DIRECTORY = "waiver-checks"  # one file for each decision of `check --waivers`
 MINIMIZE_DIRECTORY = "minimize"
 LOGS_DIRECTORY = "logs"
 STORE_LOGS_DIRECTORY = "store-logs"

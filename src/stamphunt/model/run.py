@@ -59,7 +59,7 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     # What the earlier runs of a campaign covered, so that this run prefers other fault sequences.
     earlier_coverage: FaultCoverage = field(default_factory=FaultCoverage)
     stop_on_fail: bool = False
-    probe_on_fail: bool = False  # findings skip no check, because a gate may accept them
+    probe_on_fail: bool = False  # the closing probes may overwrite damaged blocks
     continuation_index: int = 0  # the number of earlier runs on the same files and history
     earlier_contracts: tuple[Contract, ...] = ()  # of those runs; empty in earlier releases
     incarnation_offset: int = 0  # shifts the clients' writer IDs, which are their session IDs

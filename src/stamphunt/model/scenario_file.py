@@ -9,8 +9,8 @@ import msgspec
 from msgspec import structs
 
 from stamphunt.model.randomize import ChoiceGroup, draw_choices, merge_tables
-from stamphunt.model.scenario import Scenario, TargetSettings
-from stamphunt.model.scenario_limits import validate_scenario
+from stamphunt.model.scenario import Scenario, TargetSettings, Waiver
+from stamphunt.model.scenario_limits import validate_scenario, validate_waivers
 from stamphunt.model.settings import check_range
 from stamphunt.model.toml_file import InvalidValueError, convert_table, prefix_errors, read_toml
 
@@ -51,6 +51,18 @@ def load_scenario(
                     draw_choices(table, groups, drawn_seed), get_options_type
                 )
         return structs.replace(scenario, seed=seed)
+
+
+def load_waivers(path: Path) -> list[Waiver]:
+    """Return the `[[waivers]]` of a file, which may be a whole scenario."""
+    with prefix_errors(path):
+        table = read_toml(path)
+        other_keys = set(Scenario.__struct_fields__) - {"waivers"}
+        waivers = convert_table(
+            {k: table[k] for k in table if k not in other_keys}, Scenario
+        ).waivers
+        validate_waivers(waivers)
+        return waivers
 
 
 def convert_scenario(table: dict[str, Any], get_options_type: OptionsTypeGetter) -> Scenario:

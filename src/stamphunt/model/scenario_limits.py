@@ -12,7 +12,7 @@ from stamphunt.model.fault_settings import (
     validate_templates,
 )
 from stamphunt.model.roles import Role
-from stamphunt.model.scenario import Scenario
+from stamphunt.model.scenario import Scenario, Waiver
 from stamphunt.model.settings import MAX_SECONDS, MIB, check_before_end, check_range
 from stamphunt.model.toml_file import InvalidValueError
 
@@ -51,9 +51,13 @@ def validate_scenario(scenario: Scenario, server_count: int | None = None) -> No
     ):
         check_range(key, seconds, 0, MAX_SECONDS, " s")
     check_range("contract.replica_count", scenario.contract.replica_count, 1, 16)
-    check_range("the number of waivers", len(scenario.waivers), 0, MAX_WAIVER_COUNT)
+    validate_waivers(scenario.waivers)
+
+
+def validate_waivers(waivers: list[Waiver]) -> None:
+    check_range("the number of waivers", len(waivers), 0, MAX_WAIVER_COUNT)
     scopes: set[bytes] = set()
-    for index, waiver in enumerate(scenario.waivers):
+    for index, waiver in enumerate(waivers):
         if not waiver.reason.strip():
             raise InvalidValueError(
                 f"waivers[{index}].reason", waiver.reason, "a waiver needs a reason"

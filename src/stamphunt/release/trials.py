@@ -155,7 +155,7 @@ def collect_trials(directory: Path) -> RunTrials:
     run.truncated_kinds = [] if totals else sorted(+counts)  # earlier releases wrote no totals
     run.shortfall, run.is_audited = "the run stopped before its verdict", False
     if verdict.phase == "done":
-        # Without `probe_on_fail`, a run with findings has no closing probes.
+        # Without `probe_on_fail`, a run with findings may lack its closing probes.
         probes = evidence.probes or (None if spec.probe_on_fail else ProbeEvidence())
         waived = [group for group in evidence.finding_groups if group.waiver is not None]
         evidence = structs.replace(evidence, finding_groups=waived, probes=probes)

@@ -51,7 +51,8 @@ def describe_comparison(summaries: Sequence[ResultSummary]) -> list[str]:
     table = [
         "  ".join([name.ljust(name_width), *map(str.rjust, cells, widths)]) for name, *cells in rows
     ]
-    return [*table, *_describe_store_changes(*summaries)]
+    checks = [line for summary in summaries for line in summary.waiver_checks]
+    return [*table, *checks, *_describe_store_changes(*summaries)]
 
 
 def _describe_store_changes(old: ResultSummary, new: ResultSummary) -> list[str]:

@@ -21,12 +21,14 @@ from stamphunt.report.finding_index import FindingIndex, index_findings
 from stamphunt.report.html import render_report
 from stamphunt.report.junit import render_junit
 from stamphunt.runtime.disk import replace_file
+from stamphunt.runtime.waiver_checks import add_waiver_checks
 
 MAX_SHOWN_FINDINGS = 48
 
 
 def write_reports(directory: Path) -> None:
     verdict = json.decode((directory / VERDICT_FILE).read_bytes(), type=Verdict)
+    verdict = add_waiver_checks(directory, verdict)
     index = _index_findings(directory, verdict)
     replace_file(directory / JUNIT_FILE, render_junit(verdict, index.examples))
     replace_file(directory / REPORT_FILE, _render_files(directory, verdict, index))

@@ -25,6 +25,7 @@ from stamphunt.report.causes import KindSummary, SequenceCounts, summarize_kinds
 from stamphunt.report.finding_index import index_findings
 from stamphunt.report.verdict_text import describe_risks
 from stamphunt.runtime.run_directory import find_result_directory, read_spec, read_verdict
+from stamphunt.runtime.waiver_checks import describe_waiver_checks
 
 _VerdictReader = Callable[[Path], Verdict]
 
@@ -49,6 +50,7 @@ class ResultSummary(Struct, kw_only=True):
     write_latency_p50_ms: float | None
     write_latency_p99_ms: float | None
     worst_write_latency_p99_ms: float | None  # of any second
+    waiver_checks: list[str] = []  # the runs' later decisions
     store_description: str | None = None  # what `describe_store` printed before the first run
 
 
@@ -105,6 +107,9 @@ def _summarize_runs(
     waived_count = sum(group.count for group in groups if group.waiver is not None)
     return ResultSummary(
         risks=describe_risks(waived_count, unhealed_count, accounting, coverage),
+        waiver_checks=[
+            f"{path.name}: {line}" for path in directories for line in describe_waiver_checks(path)
+        ],
         label=label,
         verdict=outcome,
         run_count=len(directories),

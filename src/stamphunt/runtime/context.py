@@ -35,6 +35,11 @@ class NodeContext:
     metrics: Metrics = field(default_factory=Metrics)
     _singletons: dict[object, object] = field(default_factory=dict, init=False, repr=False)
 
+    @property
+    def stops_at_finding(self) -> bool:
+        """Whether an unwaived finding skips the remaining checks."""
+        return (self.spec.stop_on_fail or self.is_verify) and not self.spec.probe_on_fail
+
     def get_singleton(self, create: Callable[["NodeContext"], T]) -> T:
         """Return the result of this process's only call of `create`."""
         if create not in self._singletons:

@@ -234,7 +234,10 @@ class ScriptShardAuditor:
                 if entry.script_id in self._queue.unplaced_names and not self._is_reported(entry):
                     needs_read_back = True
         needs_read_back |= self._read_back_fault_times != self._get_fault_times()
-        if needs_read_back and not self._environment.ledger.has_final_failure():
+        has_stopped = (
+            self._context.stops_at_finding and self._environment.ledger.has_final_failure()
+        )
+        if needs_read_back and not has_stopped:
             await asyncio.sleep(self._spec.contract.metadata_cache_window)
             await self.read_back_scripts(is_repeat=True)
 

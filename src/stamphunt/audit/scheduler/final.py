@@ -237,7 +237,10 @@ class FinalAudit:
         was_complete, self.is_complete = self.is_complete, False
         self._deadline.note_progress()
         async with asyncio.TaskGroup() as group:
-            judging = group.create_task(judge_late_reads(self._environment, self._deadline))
+            is_audited = was_complete and not self._unreadable.has_stopped_read_back
+            judging = group.create_task(
+                judge_late_reads(self._environment, self._deadline, is_audited)
+            )
             await self._deadline.wait_for_task(
                 judging, self._environment.reporter.get_finding_count
             )

@@ -31,8 +31,13 @@ from stamphunt.transport.method import RpcError
 _CALL_TIMEOUT_SECONDS = 3.0
 
 
-async def judge_late_reads(environment: AuditEnvironment, deadline: ProgressDeadline) -> None:
-    """Return once every client host has delivered all of them, or is lost."""
+async def judge_late_reads(
+    environment: AuditEnvironment, deadline: ProgressDeadline, is_audited: bool = True
+) -> None:
+    """Return once every client host has delivered all of them, or is lost.
+
+    A failed run waits for open reads only if `is_audited`, so that a later waiver can give `pass`.
+    """
     context = environment.context
 
     async def judge_read(read: LateRead, end_positions: list[int]) -> None:
@@ -56,7 +61,9 @@ async def judge_late_reads(environment: AuditEnvironment, deadline: ProgressDead
                     name, EXCHANGE_LATE_READS, token, _CALL_TIMEOUT_SECONDS
                 )
                 if not reply.reads:
-                    if not reply.awaits_replies or environment.reporter.has_unwaived_findings():
+                    is_decided = context.stops_at_finding or not is_audited
+                    is_decided &= environment.reporter.has_unwaived_findings()
+                    if is_decided or not reply.awaits_replies:
                         return
                     deadline.note_progress()  # the host limits this wait
                     await asyncio.sleep(RETRY_SECONDS)
