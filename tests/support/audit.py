@@ -18,7 +18,7 @@ from stamphunt.audit import hung_reads
 from stamphunt.audit.auditor import Auditor
 from stamphunt.audit.evidence.investigator import Investigator
 from stamphunt.audit.expected.service import serve_expected_trees
-from stamphunt.audit.recheck.service import RecheckService
+from stamphunt.audit.observer.service import ObserverService
 from stamphunt.audit.scanner.readback import serve_readback
 from stamphunt.audit.scanner.replica import serve_scanner
 from stamphunt.audit.warmup import load_kernels
@@ -46,6 +46,7 @@ from stamphunt.model.scenario import (
 )
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.runtime.metrics import Metrics
+from stamphunt.runtime.tasks import gather_results
 from stamphunt.stamp.kernels import fill_range
 from stamphunt.targets.control import serve_target_control
 from stamphunt.targets.directory import DirectoryReplicaReader
@@ -307,8 +308,7 @@ class AuditCluster:
                 service = JudgeService(context)
                 serve_expected_trees(context, service)
                 AuditWorker(context)
-                RecheckService(context, service)
-                await service.run()
+                await gather_results([service.run(), ObserverService(context, service).run()])
             elif role == "scanner":
                 serve_scanner(context, self.store)
             else:

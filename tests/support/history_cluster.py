@@ -14,7 +14,7 @@ import uvloop
 from msgspec import json
 
 from stamphunt.audit.expected.service import serve_expected_trees
-from stamphunt.audit.recheck.service import RecheckService
+from stamphunt.audit.observer.service import ObserverService
 from stamphunt.audit.worker.service import AuditWorker
 from stamphunt.clock.reference import run_reference_clock
 from stamphunt.journal.client import JournalClient
@@ -209,11 +209,11 @@ async def run_judge(directory, name):
     service = JudgeService(context)
     serve_expected_trees(context, service)
     AuditWorker(context)
-    RecheckService(context, service)
+    observers = ObserverService(context, service)
     context.network.listen(name)
     # The clock shares this process, so that every fault of a judge also hits it.
     asyncio.get_running_loop().call_soon(context.network.listen, f"clock-{context.index}")
-    await asyncio.gather(service.run(), run_reference_clock(context))
+    await asyncio.gather(service.run(), observers.run(), run_reference_clock(context))
 
 
 if __name__ == "__main__":

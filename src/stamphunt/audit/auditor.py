@@ -1,34 +1,43 @@
 """The coordinator's entry point to the audit."""
 
 import asyncio
+import contextlib
 import math
+from collections import deque
 from collections.abc import Callable, Coroutine
-from typing import Any
+from typing import Any, NoReturn
 
 from msgspec import Struct
 
 from stamphunt.audit.evidence.investigator import Investigator
 from stamphunt.audit.evidence.reporter import Reporter
-from stamphunt.audit.recheck.driver import RecheckDriver
-from stamphunt.audit.recheck.subjects import RecheckSubjects
+from stamphunt.audit.heal_follower import HealFollower
+from stamphunt.audit.observer.protocol import has_observers
+from stamphunt.audit.recovery import Backlog, RecoveryTracker
 from stamphunt.audit.scheduler.client_reads import ClientReadTimes
-from stamphunt.audit.scheduler.environment import AuditEnvironment
+from stamphunt.audit.scheduler.comparator import Comparator
+from stamphunt.audit.scheduler.environment import AuditEnvironment, Generation
 from stamphunt.audit.scheduler.final import FinalAudit
 from stamphunt.audit.scheduler.progress import BlockCounts
-from stamphunt.audit.scheduler.redundancy import RedundancyWatch
 from stamphunt.audit.scheduler.worker_pool import WorkerPool
 from stamphunt.audit.scope import Ranges
+from stamphunt.audit.scrub import Scrubber
 from stamphunt.audit.worker.judges import Judges
 from stamphunt.findings.collector import FindingCollector
 from stamphunt.judge.client import HistoryClient
+from stamphunt.judge.heal.reports import HealTotals
 from stamphunt.model.heal_times import HealTimes
+from stamphunt.model.obligations import AccountName
 from stamphunt.model.timeline import FaultView
 from stamphunt.model.units import format_size
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.tasks import gather_results
+from stamphunt.targets.placement_cache import get_placement_cache
 from stamphunt.targets.registry import load_adapter
+from stamphunt.transport.method import RpcError
 
 _MAX_NAMED_SERVERS = 5
+_GENERATION_INTERVAL_SECONDS = 0.5
 
 
 class AuditProgress(Struct, kw_only=True):
@@ -41,7 +50,7 @@ class AuditProgress(Struct, kw_only=True):
     pending_reasons: list[str] = []  # with any, the verdict cannot be `pass`
     warnings: list[str] = []  # for the user; they do not affect the verdict
     # From the start of the final audit, these three add up to all blocks of all replicas. Before,
-    # the first counts the written blocks that the recheck queues have found right.
+    # the first counts the written blocks that the observers have found right.
     replica_blocks_verified: int = 0  # read and compared
     replica_blocks_holes: int = 0  # compared without a read, because nothing is stored there
     replica_blocks_pending: int = 0
@@ -49,7 +58,7 @@ class AuditProgress(Struct, kw_only=True):
     heal_times: HealTimes = HealTimes()
     audited_bytes_by_server: dict[str, int] = {}  # really read, during the load and after it
     round_count: int = 0  # generations during the load
-    checked_write_count: int = 0  # acknowledged block writes that a recheck found on all replicas
+    checked_write_count: int = 0  # block writes that an observer found on all replicas
     traffic_bytes: int = 0  # to compare replicas; the read-back is not counted
 
 
@@ -84,11 +93,16 @@ class Auditor:
             get_killed_call_deadline=lambda: self.killed_call_deadline,
             route_count=adapter.get_distinct_client_count(spec.scenario),
         )
-        self._redundancy = RedundancyWatch(environment)
-        self._recheck = RecheckDriver(environment, investigator, is_durable)
-        self.add_subjects(self._redundancy)
-        self.list_held_blocks = self._recheck.list_held_blocks
-        self.record_end_of_calls = self._recheck.record_end_of_calls
+        self._investigator = investigator
+        self._heals = HealFollower(environment, history)
+        self._comparator = Comparator(environment, self._heals)
+        self._recoveries = RecoveryTracker(faults, spec.contract.heal_window)
+        self._has_observers = has_observers(spec) and not context.is_verify
+        self._generations: deque[Generation] = deque()  # of the last heal window
+        self._generation_count = 0
+        self.list_held_blocks = self._heals.list_held_blocks
+        self.get_script_backlog: Callable[[], Backlog] = lambda: Backlog(math.inf)
+        self.heal_totals = HealTotals(spec.layout.shard_count, spec.continuation_index)
         self._final: FinalAudit | None = None
         self._probe_audit: FinalAudit | None = None
         self._repetition: FinalAudit | None = None
@@ -97,24 +111,25 @@ class Auditor:
         context.metrics.add_counter(
             "audit_traffic_bytes", "Bytes exchanged to compare replicas", lambda: traffic.byte_count
         )
-        context.metrics.add_counter(
-            "audit_skipped_rechecks",
-            "Blocks that the recheck queues left to the final audit because of a limit",
-            lambda: self._recheck.skipped_count,
-        )
         context.metrics.add_gauge(
             "audit_backlog_blocks",
-            "Blocks in the recheck queues",
-            self._recheck.count_queued_blocks,
+            "Blocks whose copies have not matched yet",
+            self._heals.count_open_blocks,
         )
 
-    def add_subjects(self, subjects: RecheckSubjects) -> None:
-        """Verify a server after a fault only once `subjects` have matched on it too."""
-        self._recheck.subjects.append(subjects)
+    async def follow_heals(self, is_loading: bool = True) -> None:
+        """Report the heal rule's violations, and release healed servers, until cancelled."""
+        cache = self._environment.locator.cache
+        coroutines: list[Coroutine[Any, Any, None]] = [self._release_servers(), cache.follow()]
+        if self._has_observers:
+            scrubber = Scrubber(self._environment, self._recoveries, self._heals)
+            coroutines += [self._heals.run(), scrubber.run(is_loading)]
+            coroutines.append(self._take_generations(is_loading))
+        await gather_results(coroutines)
 
-    async def run_rechecks(self) -> None:
-        """Verify the load's writes until cancelled."""
-        await gather_results([self._recheck.run(is_loading=True), self._redundancy.run()])
+    async def flush_violations(self) -> None:
+        if self._has_observers:
+            await self._heals.flush_violations()
 
     async def run_final(self, is_settled: bool = False) -> None:
         """Call after the last write. Returns when all is compared, or at the deadline.
@@ -133,8 +148,6 @@ class Auditor:
 
     async def repeat_final_audit(self) -> None:
         """Call after the last access to the store, and again after each later fault."""
-        await self._recheck.confirmations.finish_calls()
-        await self._recheck.unreported.judge_copies()
         previous = self._repetition or self._final
         self._audited_fault_times = self._get_fault_times()
         self._repetition = self._create_final_audit(False, previous=previous)
@@ -156,17 +169,18 @@ class Auditor:
     def get_progress(self) -> AuditProgress:
         statistics = self._environment.workers.statistics
         names = self._environment.locator.registry.get_names()
+        met_count = self.heal_totals.compute_accounts(False)[AccountName.SAMPLED_WRITES].met
         progress = AuditProgress(
             warnings=self._describe_missing_holes(),
-            replica_blocks_verified=self._recheck.matched_copy_count,
+            replica_blocks_verified=met_count * self._spec.contract.replica_count,
             replica_blocks_pending=self._count_compared_blocks()
             * self._spec.contract.replica_count,
-            heal_times=self._recheck.totals.heal_histogram.get_heal_times(),
-            checked_write_count=self._recheck.totals.checked_write_count,
+            heal_times=self.heal_totals.heal_histogram.get_heal_times(),
+            checked_write_count=met_count,
             audited_bytes_by_server={
                 name: statistics.read_bytes.get(index, 0) for index, name in enumerate(names)
             },
-            round_count=self._recheck.generation_count,
+            round_count=self._generation_count,
             traffic_bytes=statistics.traffic.byte_count,
         )
         if self._final is not None:
@@ -180,6 +194,11 @@ class Auditor:
                 progress.pending_reasons += [f"{prefix}, {text}" for text in reasons]
                 progress.is_complete &= audit.is_complete
                 progress.waiting_for = audit.describe_wait()
+        if (
+            self._heals.has_dropped_violations
+            and not self._environment.reporter.has_unwaived_findings()
+        ):
+            progress.pending_reasons.append("the heal rule has dropped unreported violations")
         if (audit := self._repetition) and audit.end_seconds is not None and not audit.is_complete:
             self._set_replica_counts(progress, audit.count_blocks())
         # Blocks are also pending if they were compared, but that is not confirmed or is repeated.
@@ -195,16 +214,38 @@ class Auditor:
     def _create_final_audit(
         self, is_durable: bool, ranges: Ranges | None = None, previous: FinalAudit | None = None
     ) -> FinalAudit:
-        services = self._recheck.comparator, self._recheck.late_heals, self._redundancy
+        services = self._comparator, self._heals
         return FinalAudit(self._environment, *services, is_durable, ranges, previous)
 
     async def _run_with_watches(self, coroutine: Coroutine[Any, Any, None]) -> None:
         async with asyncio.TaskGroup() as group:
-            watches = self._recheck.run(is_loading=False), self._redundancy.run()
-            tasks = [group.create_task(watch) for watch in watches]
+            task = group.create_task(self.follow_heals(is_loading=False))
             await coroutine
-            for task in tasks:
-                task.cancel()
+            task.cancel()
+
+    async def _release_servers(self) -> NoReturn:
+        environment, recoveries = self._environment, self._recoveries
+        while True:
+            recoveries.record_faults(len(environment.locator.registry.get_names()))
+            if self._has_observers:
+                recoveries.apply_backlogs([*self._heals.list_backlogs(), self.get_script_backlog()])
+            else:
+                recoveries.trust_heal_deadlines(get_placement_cache(environment.context).index)
+            await asyncio.sleep(self._heals.poll_interval / 4)
+
+    async def _take_generations(self, is_loading: bool) -> NoReturn:
+        """The investigator needs one that is a heal window old."""
+        environment, generations = self._environment, self._generations
+        while True:
+            with contextlib.suppress(RpcError):
+                generations.append(await environment.take_generation())
+                self._generation_count += is_loading
+            now = self._faults.get_time()
+            while (
+                generations and environment.compute_window_end(None, generations[0].seconds) <= now
+            ):
+                self._investigator.set_settled_positions(generations.popleft().positions)
+            await asyncio.sleep(_GENERATION_INTERVAL_SECONDS)
 
     def _count_compared_blocks(self) -> int:
         """Return the number of blocks whose replicas the final audit has to compare."""

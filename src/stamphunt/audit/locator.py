@@ -1,19 +1,16 @@
-"""The process's placement cache in the audit's types, with the heal deadlines of its changes."""
+"""The process's placement cache in the audit's types, with the times of its changes."""
 
 import numpy as np
 
+from stamphunt.audit.arrivals import CopyArrivals
 from stamphunt.audit.extent_map import ExtentMap
-from stamphunt.audit.placement_checkpoints import PlacementCheckpoints
-from stamphunt.audit.placement_history import PlacementHistory
 from stamphunt.audit.scope import ExtentGroup, Geometry
 from stamphunt.model.arrays import Int64Array
-from stamphunt.model.placement import ExtentState, LocatedExtent, Placement
+from stamphunt.model.placement import Placement
 from stamphunt.model.timeline import FaultView
 from stamphunt.runtime.context import NodeContext
 from stamphunt.targets.placement_cache import PlacementCache, TableSource, get_placement_cache
 from stamphunt.targets.placement_client import PlacementClient, PlacementUnavailableError
-
-_UNKNOWN = LocatedExtent((), ExtentState.UNKNOWN)
 
 
 class Locator:
@@ -29,9 +26,8 @@ class Locator:
             table = Placement([[]], spec.layout.file_blocks, 1, np.zeros(1, np.int64))
             self.cache = PlacementCache(spec, TableSource(table))
         self.registry = context.get_singleton(PlacementClient).registry
-        self.history = PlacementHistory(spec, faults, self.cache.index)
-        self.cache.observers.append(self.history)
-        self.checkpoints = PlacementCheckpoints(context, self.cache, self.history)
+        self.arrivals = CopyArrivals(spec, faults, self.cache.index)
+        self.cache.observers.append(self.arrivals)
 
     @property
     def geometry(self) -> Geometry | None:
@@ -48,16 +44,8 @@ class Locator:
         """Return whether `get_locations` can answer without a query."""
         return int(extent_group.numbers[-1]) < self.cache.index.tracked_count
 
-    async def query_under_replicated_extents(self) -> None:
-        tracked_count = self.cache.index.tracked_count
-        extents = sorted(
-            extent for extent in self.history.under_replications if extent >= tracked_count
-        )
-        await self.cache.locate_extents(np.array(extents, np.int64), fresh=True)
-
     async def query_locations(self, extent_group: ExtentGroup) -> ExtentMap:
         """Return the answer to a query that began during this call."""
-        await self.checkpoints.load_history()  # so that no finding precedes it
         await self._require_geometry(extent_group)
         return ExtentMap(
             extent_group, await self.cache.locate_extents(extent_group.numbers, fresh=True)
@@ -81,25 +69,6 @@ class Locator:
         if self.has_table or extent_map.count_copies().all():
             return extent_map
         return await self.query_locations(extent_group)
-
-    async def locate_readable_blocks(self, addresses: Int64Array) -> ExtentMap:
-        """Like `locate_blocks`. An extent whose query fails keeps its last known servers.
-
-        If it had none, it is left out.
-        """
-        try:
-            located = await self.locate_blocks(addresses)
-        except PlacementUnavailableError:
-            if (geometry := self.geometry) is None:
-                raise
-            extents = np.unique(geometry.get_extents(addresses))
-            located = ExtentMap(geometry.create_extent_group(extents), [_UNKNOWN] * len(extents))
-        for index, extent in enumerate(located.extent_group.numbers.tolist()):
-            known = self.cache.index.locations.get(extent, _UNKNOWN)
-            if located.locations[index].state == ExtentState.UNKNOWN and known.servers:
-                located.locations[index] = known
-        is_known = located.mark_extents(lambda _, item: item.state != ExtentState.UNKNOWN)
-        return located.select_extents(is_known)
 
     async def _require_geometry(self, extent_group: ExtentGroup) -> None:
         if extent_group.geometry != await self.cache.get_geometry():

@@ -76,6 +76,11 @@ class CachedReadRequest(Struct, array_like=True):
     may_flush: bool = False
 
 
+class CachedContents(Struct, array_like=True):
+    contents: Int64Array  # of the first ranges
+    invalid_bytes: dict[int, bytes] = {}  # by address; of the first few, and only with `may_flush`
+
+
 class StoredCopy(Struct, frozen=True, array_like=True):
     """A whole file, or with a `key` the copy of one extent."""
 
@@ -174,8 +179,8 @@ INSPECT_FILES: Method[FilesRequest, list[FileStatus]] = Method(
 )
 
 # Served by scanners: the content IDs of the first ranges, as the page cache has them.
-READ_CACHED: Method[CachedReadRequest, Int64Array] = Method(
-    "audit.read_cached", CachedReadRequest, Int64Array
+READ_CACHED: Method[CachedReadRequest, CachedContents] = Method(
+    "audit.read_cached", CachedReadRequest, CachedContents
 )
 
 # Served by judges.

@@ -16,7 +16,6 @@ MAX_CONFIRMING_READS = 16  # that try to see corrupt bytes again
 _MIN_READ_TIMEOUT_SECONDS = 10.0
 _MAX_READ_TIMEOUT_SECONDS = 100.0  # longer than GlusterFS blocks a call for a paused brick
 _MAX_LATE_HEAL_WAIT_SECONDS = 120.0
-_LATE_HEAL_WINDOWS = 10
 _FAILED_RUN_EXTRA_SECONDS = 60.0
 _POLL_SECONDS = 0.25
 
@@ -80,11 +79,6 @@ def get_failed_run_wait(spec: RunSpec) -> float:
 def get_late_heal_wait(spec: RunSpec) -> float:
     """Return how long the final audit waits for the next overdue replica to heal."""
     return min(spec.contract.heal_window, _MAX_LATE_HEAL_WAIT_SECONDS)
-
-
-def get_late_heal_lifetime(spec: RunSpec) -> float:
-    """Return for how long after its finding a replica is read again, to see whether it heals."""
-    return max(_LATE_HEAL_WINDOWS * spec.contract.heal_window, _MAX_LATE_HEAL_WAIT_SECONDS)
 
 
 def get_read_timeout(spec: RunSpec) -> float:

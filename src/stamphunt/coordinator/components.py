@@ -60,4 +60,5 @@ class Components:
         self.auditor = Auditor(
             context, history, self.collector, investigator, timeline, is_durable=not is_verify
         )
-        self.auditor.add_subjects(self.files)
+        self.auditor.get_script_backlog = self.files.get_backlog
+        self.auditor.heal_totals = self.heal_accounts.totals

@@ -9,15 +9,13 @@ from collections.abc import AsyncIterator, Callable
 from operator import attrgetter
 from typing import NoReturn
 
-import numpy as np
-
+from stamphunt.audit.observer.protocol import has_observers
 from stamphunt.clock.client import ClockClient
 from stamphunt.clock.machine import NO_CLOCK
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge.client import HistoryClient
 from stamphunt.judge.heal.records import ObservationPeriod
 from stamphunt.judge.heal.reports import GET_HEAL_REPORT, HealReport, HealTotals
-from stamphunt.model.arrays import Int64Array
 from stamphunt.model.fault_log import Instant
 from stamphunt.model.messages import MessageType, encode_message
 from stamphunt.model.obligations import HealsByAction, Obligations
@@ -40,14 +38,12 @@ class HealAccounts:
         self._history = history
         self._clock = ClockClient(context, NO_CLOCK)
         self._shards = range(spec.layout.shard_count)
-        self._totals = HealTotals(len(self._shards), spec.continuation_index)
-        self._held_blocks = [np.zeros(0, np.int64) for _ in self._shards]
-        has_replicas = spec.contract.compare_replicas and bool(spec.server_names)
-        self._is_enabled = has_replicas and not context.is_verify
+        self.totals = HealTotals(len(self._shards), spec.continuation_index)
+        self._is_enabled = has_observers(spec) and not context.is_verify
 
     def compute_accounts(self, is_final: bool) -> Obligations:
-        """There are none if the replicas are not compared."""
-        return self._totals.compute_accounts(is_final) if self._is_enabled else {}
+        """There are none if no replica is read during the load."""
+        return self.totals.compute_accounts(is_final) if self._is_enabled else {}
 
     def get_heals_by_action(self) -> HealsByAction:
         return dict(self._totals.heals_by_action)
@@ -56,10 +52,6 @@ class HealAccounts:
         """Call it after the prefill. A repeated call has no effect."""
         if self._is_enabled:
             await self._append_period(is_open=True)
-
-    def list_held_blocks(self) -> Int64Array:
-        """Return the blocks that writes must avoid, shard by shard."""
-        return np.concatenate(self._held_blocks)
 
     async def run(self) -> None:
         """No shard waits for another one."""
@@ -74,11 +66,10 @@ class HealAccounts:
 
     async def end_period(self) -> None:
         """Call it before the closing probes, whose records have no times."""
-        if not self._is_enabled or all(report.is_final for report in self._totals.reports):
+        if not self._is_enabled or all(report.is_final for report in self.totals.reports):
             return
-        if self._spec.scenario.audit.interval:
-            async with _give_up_after(_SETTLE_TIMEOUT_SECONDS):
-                await self._poll_reports(attrgetter("is_settled"))
+        async with _give_up_after(_SETTLE_TIMEOUT_SECONDS):
+            await self._poll_reports(attrgetter("is_settled"))
         async with _give_up_after(_END_TIMEOUT_SECONDS):
             await self._poll_reports(attrgetter("is_final"), await self._append_period(False) + 1)
 
@@ -86,7 +77,7 @@ class HealAccounts:
         self, predicate: Callable[[HealReport], bool], min_position: int = 0
     ) -> None:
         await self._fetch_reports(min_position)
-        while not all(map(predicate, self._totals.reports)):
+        while not all(map(predicate, self.totals.reports)):
             await asyncio.sleep(_SETTLE_POLL_SECONDS)
             await self._fetch_reports()
 
@@ -109,13 +100,12 @@ class HealAccounts:
         await gather_results(self._fetch_report(shard, min_position) for shard in self._shards)
 
     async def _fetch_report(self, shard: int, min_position: int = 0) -> None:
-        totals, first_index = self._totals, self._totals.next_indexes[shard]
+        totals, first_index = self.totals, self.totals.next_indexes[shard]
         report = await self._history.call(
             shard, GET_HEAL_REPORT, (shard, min_position, first_index)
         )
         if first_index == totals.next_indexes[shard] and not totals.reports[shard].is_final:
             totals.add_report(shard, report)
-            self._held_blocks[shard] = np.array(totals.reports[shard].held_addresses, np.int64)
 
 
 @contextlib.asynccontextmanager

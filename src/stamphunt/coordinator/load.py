@@ -2,14 +2,12 @@
 
 import asyncio
 
-from stamphunt.audit.scope import merge_addresses
 from stamphunt.coordinator.components import Components
 from stamphunt.coordinator.early_stop import must_stop
 from stamphunt.coordinator.finish_request import FinishRequest
 from stamphunt.coordinator.lost_hosts import abandon_hosts, select_lost_hosts
 from stamphunt.coordinator.own_pauses import record_own_pauses
 from stamphunt.coordinator.state import CoordinatorState
-from stamphunt.model.arrays import Int64Array
 from stamphunt.model.evidence import DrainEvidence
 from stamphunt.model.placement import Placement
 from stamphunt.targets.placement_cache import get_placement_cache
@@ -30,7 +28,7 @@ class LoadDriver:
             context,
             get_placement_cache(context),
             components.timeline,
-            self._list_held_blocks,
+            components.auditor.list_held_blocks,
         )
         self._controller.expired_calls.by_writer |= components.recorder.statistics.expired_calls
         components.injector.load_override_callbacks = [
@@ -39,10 +37,6 @@ class LoadDriver:
         ]
         self.undrained_hosts: dict[int, str] = {}  # with the cause
         self.is_waiting_for_store = False  # to complete overdue calls, which has its own deadline
-
-    def _list_held_blocks(self) -> Int64Array:
-        sources = self._components.auditor, self._components.heal_accounts
-        return merge_addresses([source.list_held_blocks() for source in sources])
 
     async def run(self) -> None:
         """Serve the relays until cancelled."""
@@ -101,8 +95,6 @@ class LoadDriver:
         overdue_call_counts = self._controller.count_incomplete_calls(
             [*lost_hosts, *await select_lost_hosts(self._context, timeline, hosts)]
         )
-        if not (hosts or lost_hosts):
-            self._components.auditor.record_end_of_calls()
         await abandon_hosts(timeline, lost_hosts)
         await self._components.recorder.save_statistics(self._controller)
         return DrainEvidence(overdue_call_counts=overdue_call_counts, lost_hosts=lost_hosts)

@@ -12,7 +12,7 @@ from stamphunt.audit.files.auditor import ScriptShardAuditor
 from stamphunt.audit.files.environment import FileAuditEnvironment
 from stamphunt.audit.files.read_back import ReadBackResolver
 from stamphunt.audit.files.recheck import ScriptRecheckQueue
-from stamphunt.audit.recheck.subjects import Backlog
+from stamphunt.audit.recovery import Backlog
 from stamphunt.audit.timeouts import get_final_timeout, wait_for_heal_windows
 from stamphunt.coordinator.lost_hosts import select_lost_hosts
 from stamphunt.coordinator.phases import get_outage_timeout
@@ -135,7 +135,7 @@ class ScriptedFiles:
         return max(deadlines, default=-math.inf)
 
     def get_backlog(self) -> Backlog:
-        """Implements RecheckSubjects. A script is a subject only once it has ended."""
+        """A script is a part of it only once it has ended."""
         pending_seconds = self._queue.get_pending_seconds()
         return Backlog(math.inf, pending_seconds, sorted(pending_seconds))
 

@@ -153,6 +153,7 @@ class StepRunner:
                     await self._record_complete_audit()
             case Step.JUDGE | Step.JUDGE_PROBES:
                 await components.heal_accounts.end_period()
+                await components.auditor.flush_violations()
                 await components.files.judge_late_entries()
                 await self._judge_last_records()
                 if step == Step.JUDGE_PROBES or self._machine.job == "verify":
@@ -185,7 +186,7 @@ class StepRunner:
             case Activity.LOAD_CONTROL:
                 await self._load.run()
             case Activity.RECHECKS:
-                await components.auditor.run_rechecks()
+                await components.auditor.follow_heals()
             case Activity.LATE_WRITERS:
                 await components.reaper.close_late_writers()
             case Activity.FINAL_AUDIT:

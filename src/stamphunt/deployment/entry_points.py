@@ -16,8 +16,7 @@ from stamphunt.archive.service import ArchiveService
 from stamphunt.audit.expected.service import serve_expected_trees
 from stamphunt.audit.files.copies import serve_file_copies
 from stamphunt.audit.files.worker import ScriptLogWorker
-from stamphunt.audit.observer.service import run_observers
-from stamphunt.audit.recheck.service import RecheckService
+from stamphunt.audit.observer.service import ObserverService
 from stamphunt.audit.scanner.readback import serve_readback
 from stamphunt.audit.scanner.replica import serve_scanner
 from stamphunt.audit.worker.service import AuditWorker
@@ -148,10 +147,9 @@ async def _run_kind(run: MachineRun, process: Process, context: NodeContext, wri
             judges = JudgeService(context)
             serve_expected_trees(context, judges)
             AuditWorker(context)
-            RecheckService(context, judges)
             ScriptLogWorker(context)
             ArchiveService(context)
-            await gather_results([judges.run(), run_observers(context, judges)])
+            await gather_results([judges.run(), ObserverService(context, judges).run()])
         case "relay":
             await run_relay(context)
         case "client":

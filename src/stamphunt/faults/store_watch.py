@@ -111,9 +111,8 @@ class StoreWatch:
         shard_count = self._spec.layout.shard_count
         while True:
             servers = set(self.requests.aimed_servers)
-            since_seconds = self._timeline.get_time() - self._spec.contract.heal_window
             self._recent_writes = {
-                index: await sample_server_blocks(self._history, shard_count, index, since_seconds)
+                index: await sample_server_blocks(self._history, shard_count, index)
                 for index in servers
             }
             pause = len(servers) * shard_count / _MAX_QUERIES_PER_SECOND

@@ -137,6 +137,9 @@ class HistoryClient:
                 skip_count=batch.next_skip_count,
             )
 
+    async def append_records(self, shard: int, records: RecordArray) -> None:
+        await asyncio.shield(self._journal.append(shard, records))
+
     async def append_control(self, records: RecordArray) -> list[int]:
         """Commit a generation and then `records` on every shard. Return its position by shard.
 

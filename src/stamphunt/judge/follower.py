@@ -23,7 +23,6 @@ from stamphunt.judge.checkpoints import CheckpointLostError, CheckpointReplicato
 from stamphunt.judge.content_store import ContentStore, DamagedFileError
 from stamphunt.judge.operation_index.index import get_absorbable_files
 from stamphunt.judge.ordering.host_watch import drop_stalled_hosts
-from stamphunt.judge.ordering.sorting import OrderedRecords
 from stamphunt.judge.protocol import (
     JudgeUnavailableError,
     ReplayedRange,
@@ -53,9 +52,6 @@ _TAKEOVER_INTERVALS = 3
 _REPLAY_REPORT_SECONDS = 10.0
 _MAX_REPLAYED_RANGES = 256
 _DISK_ERRORS = OSError, DamagedFileError, CheckpointLostError, JudgeUnavailableError
-
-# Gets new records of the log, the records that were judged with them, and the judge's position.
-RecordObserver = Callable[[RecordArray, OrderedRecords, int], None]
 
 
 def _iterate_causes(error: BaseException) -> Iterator[BaseException]:
@@ -96,7 +92,6 @@ class ShardFollower:
         self._is_replaying = True
         self._judged_log_position = 0
         self.state: ShardState | None = None
-        self.observer: RecordObserver | None = None
         self.committed_position = -1  # unknown
         self.judged_record_count = 0  # by this process
         self.used_at = time.monotonic()
@@ -282,8 +277,6 @@ class ShardFollower:
                     if count := state.shard_judge.expired_write_count:
                         count_exemption(self._context, UncheckedReason.REPLAY_LIMIT, count)
                         state.shard_judge.expired_write_count = 0
-                    if self.observer and (judged := state.ordered.last_records):
-                        self.observer(chunk.records, judged, state.ordered.position)
                     if not self._is_replaying:
                         state.lag_histogram[get_bucket(self.lag_seconds)] += len(chunk.records)
                     elif chunk.age_seconds:

@@ -17,14 +17,12 @@ from stamphunt.journal.blobs import BlobStore
 from stamphunt.journal.client import JournalClient
 from stamphunt.judge import protocol
 from stamphunt.judge.events import count_page_events
-from stamphunt.judge.follower import RecordObserver, ShardFollower
-from stamphunt.judge.heal.holds import compute_hold_limit
+from stamphunt.judge.follower import ShardFollower
 from stamphunt.judge.heal.reports import GET_HEAL_REPORT, HealReport, build_report
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.memory import release_unused_memory
 from stamphunt.judge.operation_index.decisive import find_decisive_operations
 from stamphunt.judge.operation_index.operations import OperationFinder
-from stamphunt.judge.ordering.stage import OrderingStage
 from stamphunt.judge.protocol import (
     Checkpoint,
     DecisiveOperations,
@@ -47,7 +45,6 @@ from stamphunt.transport.method import RemoteError
 _IDLE_SECONDS = 60.0  # after which a shard of another node is no longer followed
 _SERVING_SECONDS = 3.0  # after a request for a shard of another node
 _CATCH_UP_SECONDS = 20.0  # after which `explain` gets the state at an earlier position
-_MAX_STAGE_WAIT_SECONDS = 1.0
 _MAX_READ_BYTES = 16 << 20
 _SWITCH_INTERVAL_SECONDS = 0.0005  # a request waits this long for the GIL of an index thread
 
@@ -128,12 +125,9 @@ class JudgeService:
         await self._scheduler.wait_for_turn()
         return (await follower.get_state(min_position)).judge  # it may have restarted meanwhile
 
-    async def get_stage(self, shard: int) -> OrderingStage | None:
-        """Return the ordering stage, unless a thread keeps it. Use it before the next `await`."""
-        follower = self._get_follower(shard)
-        ordered = (await follower.get_state(0)).ordered
-        await follower.wait_until(lambda: not ordered.is_ordering, _MAX_STAGE_WAIT_SECONDS)
-        return None if ordered.is_ordering else ordered.stage
+    async def get_state(self, shard: int) -> ShardState:
+        """Use it before the next `await`."""
+        return await self._get_follower(shard).get_state(0)
 
     def list_served_states(self) -> list[tuple[int, ShardState]]:
         """Return the current states of this node's shards, and of those that clients ask it for."""
@@ -148,10 +142,6 @@ class JudgeService:
 
     def get_lag_seconds(self) -> float:
         return self._aggregate_metric(max, "lag_seconds")
-
-    def set_observer(self, shard: int, observer: RecordObserver) -> None:
-        """It lasts for as long as this process follows `shard`."""
-        self._get_follower(shard).observer = observer
 
     def _get_follower(self, shard: int) -> ShardFollower:
         if not 0 <= shard < self._layout.shard_count:
@@ -175,7 +165,7 @@ class JudgeService:
 
     async def _get_heal_report(self, shard: int, min_position: int, first_index: int) -> HealReport:
         state = await self._get_follower(shard).get_state(min_position)
-        return build_report(state.heal.checker, first_index, compute_hold_limit(self._context.spec))
+        return build_report(state.heal.checker, first_index)
 
     async def _get_block_states(
         self, shard: int, min_position: int, addresses: Int64Array

@@ -30,6 +30,7 @@ class MessageType(IntEnum):
     FAULT_UPDATE = 1  # `fault_log.FaultUpdate`
     OBSERVATION_PERIOD = 2  # these two are in `judge.heal.records`
     OBSERVATION = 3
+    AUDIT_VIOLATIONS = 4  # a list of `judge.heal.violations.ReplicaViolation`
 
 
 class Message(NamedTuple):

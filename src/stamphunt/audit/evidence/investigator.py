@@ -146,7 +146,7 @@ class Investigator:
         with contextlib.suppress(PlacementUnavailableError, TimeoutError):
             async with asyncio.timeout(_TIMEOUT_SECONDS):
                 (location,) = (await self.locator.locate_blocks(np.array([address]))).locations
-            return [] if self.locator.history.lacks_copies(location) else list(location.servers)
+            return [] if self.locator.arrivals.lacks_copies(location) else list(location.servers)
         return []
 
     def add_faults(self, finding: Finding, servers: Servers) -> None:

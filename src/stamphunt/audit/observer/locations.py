@@ -57,6 +57,9 @@ class LocationTable:
     def may_move_unseen(self, location: LocatedExtent) -> bool:
         return self._cache.moves_data and not location.version
 
+    def get_extent(self, address: int) -> int:
+        return self._geometry.get_extents(address) if self._geometry else 0
+
     async def locate_blocks(
         self, addresses: Int64Array, timeout: float, is_fresh: bool = False
     ) -> Locations:

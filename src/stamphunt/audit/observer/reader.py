@@ -2,11 +2,13 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Collection
 from typing import NamedTuple
 
 import numpy as np
 
+from stamphunt.audit.observer.budget import WorkBudget
 from stamphunt.audit.observer.locations import Locations
 from stamphunt.audit.protocol import READ_CACHED, CachedReadRequest
 from stamphunt.judge.heal.records import NO_SERVER
@@ -23,6 +25,7 @@ logger = logging.getLogger(__name__)
 
 _CALL_TIMEOUT_SECONDS = 3.0
 _MAX_READ_SECONDS = 0.5  # of one call's thread in the scanner
+_SLOW_CALL_SECONDS = 1.0
 _MAX_CALLS_PER_SERVER = 8  # of this process, so that a hung disk takes few of those threads
 _MAX_RANGE_BYTES = 1 << 20
 
@@ -34,6 +37,7 @@ class CopyReads(NamedTuple):
     contents: Int64Array  # UNREADABLE until the server's call has returned it
     is_excluded: BoolArray  # the copy is not read, because its server has a fault
     calls: dict[asyncio.Task[None], int]  # with the server of each
+    invalid_bytes: dict[int, dict[int, bytes]]  # by address and server
 
     def select_waiting(self) -> BoolArray:
         servers = [server for call, server in self.calls.items() if not call.done()]
@@ -52,7 +56,8 @@ class CopyReads(NamedTuple):
 
 
 class ScannerReader:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, budget: WorkBudget) -> None:
+        self._budget = budget
         self._network = context.network
         self._placement = get_placement_cache(context)
         self._registry = context.get_singleton(PlacementClient).registry
@@ -74,7 +79,7 @@ class ScannerReader:
         servers = locations.build_server_matrix()
         width = servers.shape[1]
         is_excluded = np.isin(servers, [*faulty_servers]) & ~is_due[:, None]
-        reads = CopyReads(servers, np.full_like(servers, UNREADABLE), is_excluded, {})
+        reads = CopyReads(servers, np.full_like(servers, UNREADABLE), is_excluded, {}, {})
         # Cells are indexes into the flattened arrays, here grouped by call.
         cells = np.flatnonzero((servers != NO_SERVER) & ~is_excluded)
         groups = 2 * servers.ravel()[cells] + is_due[cells // width]
@@ -103,14 +108,14 @@ class ScannerReader:
             )
             if len(running := self._calls.setdefault(server, set())) < _MAX_CALLS_PER_SERVER:
                 own_cells = cells[first_cells[0] : first_cells[-1] + request.counts[-1]]
-                call = asyncio.create_task(self._call_scanner(request, reads.contents, own_cells))
+                call = asyncio.create_task(self._call_scanner(request, reads, own_cells))
                 call.add_done_callback(running.discard)
                 running.add(call)
                 reads.calls[call] = server
         return reads
 
     async def _call_scanner(
-        self, request: CachedReadRequest, contents: Int64Array, cells: Int64Array
+        self, request: CachedReadRequest, reads: CopyReads, cells: Int64Array
     ) -> None:
         if (scanner := self._registry.get_scanner_index(request.server_index)) is None:
             return
@@ -118,7 +123,13 @@ class ScannerReader:
         try:
             # This process may be the reference clock, which fails over if its event loop blocks.
             await self._network.pace_handshake(name)
+            sent_at = time.monotonic()
             found = await self._network.call(name, READ_CACHED, request, _CALL_TIMEOUT_SECONDS)
-            contents.put(cells[: len(found)], found)
         except RpcError as error:
             logger.debug("cannot read server=%d: %s", request.server_index, error)
+            return
+        reads.contents.put(cells[: len(found.contents)], found.contents)
+        for address, data in found.invalid_bytes.items():
+            reads.invalid_bytes.setdefault(address, {})[request.server_index] = data
+        if len(found.contents) < len(cells) or time.monotonic() > sent_at + _SLOW_CALL_SECONDS:
+            self._budget.record_slow_reply()

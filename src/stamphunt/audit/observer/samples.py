@@ -1,5 +1,7 @@
 """What an observer reads for the first time: new writes, and stored blocks of each server."""
 
+from collections import deque
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -7,22 +9,30 @@ from msgspec import structs
 
 from stamphunt.journal.client import HistoryLostError, JournalClient
 from stamphunt.judge.heal.deadlines import convert_seconds
+from stamphunt.judge.heal.holds import count_load_blocks
 from stamphunt.judge.heal.records import NO_SERVER, MatchSummary
 from stamphunt.judge.ordering.batch_format import LOOKBACK_RECORDS
 from stamphunt.judge.ordering.entries import decode_entries
 from stamphunt.judge.ordering.rows import concatenate_rows
-from stamphunt.model.arrays import Int64Array, expand_ranges
+from stamphunt.model.arrays import Int64Array, RecordArray, expand_ranges
 from stamphunt.model.layout import FILE_SHIFT
 from stamphunt.model.records import RECORD_DTYPE, RecordKind
 from stamphunt.model.run import RunSpec
+from stamphunt.model.timing import MIN_PLAN_SECONDS
 
 # What first reads may take from one server, so that the load keeps its disk and CPU.
 _BLOCKS_PER_SECOND = 2000
 _BYTES_PER_SECOND = 32 << 20
 _MAX_WRITES_PER_PASS = 8192
+_MIN_WRITES_PER_PASS = 32  # however slow the checker is
 _MAX_LATE_WRITES = 512  # of one pass; each needs a record of its own
 _MIN_BUDGET_SECONDS = 0.25
 _STORED_BLOCKS_PER_SERVER = 2048  # of all shards
+# Damage at rest is lost only on the share of the blocks that a run overwrites.
+_MIN_OVERWRITTEN_SHARE = 0.02
+_PLANNED_READ_DELAY = convert_seconds(
+    MIN_PLAN_SECONDS - 1.5
+)  # then a hold still precedes the write
 _FILE_STRIDE = 97
 _NO_ADDRESS = -1
 
@@ -58,23 +68,39 @@ class WriteSampler:
         # The times of a record follow from the LOOKBACK_RECORDS before it.
         self._log_position = max(log_position - LOOKBACK_RECORDS, 0)
         self._tail = np.zeros(0, RECORD_DTYPE)
+        block_write_count = workload.block_writes_per_second * spec.scenario.duration
+        self._reads_planned = block_write_count >= _MIN_OVERWRITTEN_SHARE * count_load_blocks(spec)
+        self._planned: deque[tuple[int, Int64Array, Int64Array]] = (
+            deque()
+        )  # time, addresses, stamps
+        self._planned_at = 0
+        self._random = np.random.default_rng(shard)
 
-    async def read_writes(self, now: int) -> NewWrites:
-        """Return the writes since the last call. A record without times is dated at `now`."""
+    def take_planned_writes(self, now: int) -> dict[int, int]:
+        """Return the stamps of sampled intents, by address, shortly before their writes."""
+        stamps: dict[int, int] = {}
+        while self._planned and self._planned[0][0] <= now:
+            _, addresses, operations = self._planned.popleft()
+            stamps.update(zip(addresses.tolist(), operations.tolist(), strict=True))
+        return stamps
+
+    async def read_writes(self, get_time: Callable[[], int], fraction: float) -> NewWrites:
+        """Return the writes since the last call. `fraction` scales the size of the sample."""
         try:
             chunk = await self._journal.read(self._shard, self._log_position)
         except HistoryLostError as error:
             self._log_position, self._tail = error.resume_position, self._tail[:0]
             return NO_WRITES
-        records = concatenate_rows([self._tail, chunk.records])
+        now, records = get_time(), concatenate_rows([self._tail, chunk.records])
         self._log_position += len(chunk.records)
         self._tail = records[-LOOKBACK_RECORDS:]
         start, self._start = self._start, max(self._start, self._log_position)
         entries = decode_entries(records, self._log_position - len(records))
-        is_new = (entries["kind"] == RecordKind.WRITE_ACKNOWLEDGED) & (
-            entries["log_position"] >= start
-        )
-        entries = entries[is_new & (entries["address"] >> FILE_SHIFT < self._file_count)][::-1]
+        is_new = entries["log_position"] >= start
+        entries = entries[is_new & (entries["address"] >> FILE_SHIFT < self._file_count)]
+        if self._reads_planned:
+            self._sample_intents(entries[entries["kind"] == RecordKind.WRITE_INTENT], now, fraction)
+        entries = entries[entries["kind"] == RecordKind.WRITE_ACKNOWLEDGED][::-1]
         if not len(entries):
             return NO_WRITES
         counts, times = (
@@ -85,6 +111,7 @@ class WriteSampler:
         owners = np.repeat(np.arange(len(entries)), counts)[indexes]
         seconds = max(np.ptp(times) / convert_seconds(1), _MIN_BUDGET_SECONDS)
         budget = min(self._rate * seconds, _MAX_WRITES_PER_PASS)
+        budget = min(budget, max(min(budget, len(addresses)) * fraction, _MIN_WRITES_PER_PASS))
         summary = MatchSummary(start, self._log_position, min(float(budget) / len(addresses), 1.0))
         is_sampled = summary.select_sampled(addresses)
         is_late = is_sampled & (times[owners] < now - self._window)
@@ -96,6 +123,17 @@ class WriteSampler:
             addresses[is_sampled], entries["operation"][owners], times[owners], summary
         )
 
+    def _sample_intents(self, intents: RecordArray, now: int, fraction: float) -> None:
+        if not len(intents):
+            return
+        seconds = min((now - self._planned_at) / convert_seconds(1), 1.0)
+        counts, self._planned_at = intents["count"].astype(np.int64), now
+        addresses = expand_ranges(intents["address"], counts)
+        count = int(min(self._rate * seconds, len(addresses), _MAX_WRITES_PER_PASS) * fraction)
+        indexes = self._random.permutation(len(addresses))[:count]
+        stamps = np.repeat(intents["operation"], counts)
+        self._planned.append((now + _PLANNED_READ_DELAY, addresses[indexes], stamps[indexes]))
+
 
 class StoredBlocks:
     """A sample of the blocks that each server holds. A new block replaces an older one."""
@@ -103,16 +141,31 @@ class StoredBlocks:
     def __init__(self, spec: RunSpec) -> None:
         size = max(_STORED_BLOCKS_PER_SERVER // spec.layout.shard_count, 1)
         self._table = np.full((len(spec.server_names), size), _NO_ADDRESS)
+        self._times = np.zeros_like(self._table)  # of their writes, or 0
 
-    def add_blocks(self, addresses: Int64Array, servers: Int64Array) -> None:
+    def add_blocks(self, addresses: Int64Array, servers: Int64Array, times: Int64Array) -> None:
         """`servers` is like that of CopyReads."""
         if (missing_count := int(servers.max(initial=0)) + 1 - len(self._table)) > 0:
-            self._table = np.pad(
-                self._table, ((0, missing_count), (0, 0)), constant_values=_NO_ADDRESS
-            )
+            padding = (0, missing_count), (0, 0)
+            self._table = np.pad(self._table, padding, constant_values=_NO_ADDRESS)
+            self._times = np.pad(self._times, padding)
         rows, columns = np.nonzero(servers != NO_SERVER)
         slots = (addresses + (addresses >> FILE_SHIFT) * _FILE_STRIDE) % self._table.shape[1]
-        self._table[servers[rows, columns], slots[rows]] = addresses[rows]
+        cells = servers[rows, columns], slots[rows]
+        known_times = np.where(self._table[cells] == addresses[rows], self._times[cells], 0)
+        self._table[cells], self._times[cells] = (
+            addresses[rows],
+            np.maximum(times[rows], known_times),
+        )
+
+    def list_written_blocks(self, server: int, since: int, limit: int) -> list[int]:
+        """Return the latest of those that were written after `since`, the newest last."""
+        addresses, times = (
+            item[server : server + 1].ravel() for item in (self._table, self._times)
+        )
+        indexes = np.argsort(times)[max(len(times) - limit, 0) :]
+        written: list[int] = addresses[indexes[times[indexes] > since]].tolist()
+        return written
 
     def list_blocks(self, server: int | None = None) -> Int64Array:
         table = self._table if server is None else self._table[server : server + 1]

@@ -4,19 +4,20 @@ The rule's open obligations rebuild it. It only adds the blocks that the rule ha
 """
 
 from dataclasses import dataclass
-from operator import attrgetter
 
 from stamphunt.clock.machine import NANOSECONDS_PER_SECOND
 from stamphunt.judge.heal.checker import HealChecker
 from stamphunt.judge.heal.deadlines import Bound, compute_resolution
+from stamphunt.judge.heal.obligation import UNVERSIONED_READ_COUNT, BlockObligation
 from stamphunt.judge.heal.records import NEVER, NO_SERVER, BlockObservation
-from stamphunt.model.content import UNREADABLE
+from stamphunt.model.content import UNREADABLE, ZEROS
 
 # Each read costs the judge's event loop about 0.1 ms, which a flood of wrong copies must not fill.
 _BLOCK_INTERVAL = NANOSECONDS_PER_SECOND // 1500
 _MAX_BLOCKS_PER_PASS = 1024
 _FULL_SAMPLE_WATCHES = 8192
 _READS_PER_WINDOW = 4  # at least, unless a block is overdue and only lacks a read
+_MAX_LATE_HEAL_DELAY = 4 * NANOSECONDS_PER_SECOND
 _MAX_RETRY_DELAY = 60 * NANOSECONDS_PER_SECOND
 
 
@@ -43,6 +44,7 @@ class ReadSchedule:
         self._faulty_servers: set[int] = set()
         self._budget_time = 0  # until which the reads so far have used up the rate
         self.watches: dict[int, Watch] = {}
+        self.needs_rapid_passes = False  # to confirm an overdue copy without a version
 
     def add_write(self, address: int, start: int, stamp: int | None) -> Watch:
         watch = self.watches.setdefault(address, Watch(address, start))
@@ -72,15 +74,17 @@ class ReadSchedule:
     def take_due_watches(self, now: int, judged_position: int) -> list[Watch]:
         """Return the blocks to read now, and schedule their next reads."""
         blocks, watches, selected = self._checker.state.open_blocks, self.watches, []
-        for address in sorted(blocks.keys() - watches.keys()):
-            watches[address] = Watch(address, blocks[address].start, recorded_at=0)
+        violated, self.needs_rapid_passes = self._checker.state.violations.watched, False
+        for address in sorted((blocks.keys() | violated.keys()) - watches.keys()):
+            start = blocks[address].start if address in blocks else 0
+            watches[address] = Watch(address, start, recorded_at=0)
         due = [watch for watch in watches.values() if watch.due_at <= now]
         self._budget_time = max(self._budget_time, now - _MAX_BLOCKS_PER_PASS * _BLOCK_INTERVAL)
-        for watch in sorted(due, key=attrgetter("due_at")):
+        for watch in sorted(due, key=lambda item: (item.address in violated, item.due_at)):
             if self._budget_time >= now:
                 break
             is_judged = watch.recorded_at < judged_position
-            if is_judged and watch.address not in blocks:
+            if is_judged and watch.address not in blocks and watch.address not in violated:
                 del watches[watch.address]
             elif watch.is_matched and not is_judged:
                 watch.due_at = now + self._interval
@@ -95,6 +99,12 @@ class ReadSchedule:
         """Choose the read that follows one at `now`. Return False if that one is useless."""
         faults, window = self._checker.state.faults, self._checker.window
         block = self._checker.state.open_blocks.get(watch.address)
+        violations = self._checker.state.violations
+        if not block and watch.address in violations.watched:
+            age = now - violations.by_address[watch.address].position
+            watch.due_at = now + min(age, window, 4 * _MAX_LATE_HEAL_DELAY) // _READS_PER_WINDOW
+            watch.is_due = True
+            return True
         servers = block.servers if block else watch.last.location.servers if watch.last else ()
         since = (
             min((item.since for item in block.suspects.values()), default=NEVER) if block else NEVER
@@ -102,11 +112,14 @@ class ReadSchedule:
         start = min(block.start if block else watch.start, since, watch.unread_since)
         remaining = faults.compute_deadline(Bound.EARLIEST, start, window, servers, now).remaining
         watch.is_due = remaining <= 0
-        delay = min(abs(window - remaining) // 2, remaining) if remaining > 0 else -remaining // 4
+        delay = min(abs(window - remaining) // 3, remaining) if remaining > 0 else -remaining // 4
         if block and since < NEVER and -remaining > compute_resolution(window):
             scope = None if NO_SERVER in block.suspects else servers
             latest = faults.compute_deadline(Bound.LATEST, since, window, scope, now).remaining
             delay = min(delay, latest if latest > 0 else -latest // 4)
+        if block and _lacks_unversioned_reads(watch, block):
+            delay = 0 if watch.is_due else min(delay, window // UNVERSIONED_READ_COUNT)
+            self.needs_rapid_passes |= watch.is_due
         is_parked = not watch.is_due and not self._faulty_servers.isdisjoint(servers)
         watch.due_at = now + min(remaining if is_parked else delay, window // _READS_PER_WINDOW)
         if since == NEVER and watch.unread_since < NEVER:
@@ -126,3 +139,10 @@ class ReadSchedule:
         if watch.is_reread:
             watch.due_at = 0
         return watch.is_reread
+
+
+def _lacks_unversioned_reads(watch: Watch, block: BlockObligation) -> bool:
+    return bool(watch.last and watch.last.may_move_unseen) and any(
+        server != NO_SERVER and item.content <= ZEROS and item.read_count < UNVERSIONED_READ_COUNT
+        for server, item in block.suspects.items()
+    )

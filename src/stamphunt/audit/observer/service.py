@@ -2,15 +2,29 @@
 
 import asyncio
 import logging
+from collections import Counter
 from typing import NoReturn
+
+import numpy as np
 
 from stamphunt.audit.observer.budget import WorkBudget
 from stamphunt.audit.observer.clock import ObserverClock
 from stamphunt.audit.observer.locations import LocationTable
+from stamphunt.audit.observer.protocol import (
+    MAX_VIOLATIONS_PER_POLL,
+    POLL_OBSERVER,
+    ObserverRequest,
+    ObserverStatus,
+)
 from stamphunt.audit.observer.reader import ScannerReader
 from stamphunt.audit.observer.shard import ObserverServices, ShardObserver
+from stamphunt.judge.heal.backlog import HealBacklog, compute_backlog
+from stamphunt.judge.heal.consumer import HealConsumer
+from stamphunt.judge.heal.holds import HoldPolicy
+from stamphunt.judge.server_blocks import LIST_SERVER_BLOCKS, MAX_SERVER_BLOCKS
 from stamphunt.judge.service import JudgeService
 from stamphunt.judge.shard_state import ShardState
+from stamphunt.model.arrays import Int64Array
 from stamphunt.runtime.context import NodeContext
 from stamphunt.targets.placement_cache import get_placement_cache
 
@@ -20,47 +34,88 @@ _POLL_SECONDS = 0.1
 _RETRY_SECONDS = 1.0
 
 
-async def run_observers(context: NodeContext, judges: JudgeService) -> None:
+class ObserverService:
     """Two judges may observe one shard at once. A failed observer leaves obligations unobserved."""
-    if context.is_verify or not context.spec.scenario.audit.interval:
-        return
-    observers: dict[tuple[int, ShardState], asyncio.Task[None]] = {}
-    services = None
-    async with asyncio.TaskGroup() as group:
+
+    def __init__(self, context: NodeContext, judges: JudgeService) -> None:
+        self._context = context
+        self._judges = judges
+        self._holds = HoldPolicy.from_spec(context.spec)
+        self._observers: dict[int, ShardObserver] = {}  # the running ones, by shard
+        context.network.register(POLL_OBSERVER, lambda request, _: self._poll_shard(request))
+        context.network.register(LIST_SERVER_BLOCKS, lambda request, _: self._list_blocks(*request))
+
+    async def run(self) -> None:
+        if self._context.is_verify:
+            return
+        tasks: dict[tuple[int, ShardState, HealConsumer], asyncio.Task[None]] = {}
+        services = None
+        async with asyncio.TaskGroup() as group:
+            while True:
+                await asyncio.sleep(_POLL_SECONDS)
+                served = [
+                    (shard, state, state.heal)
+                    for shard, state in self._judges.list_served_states()
+                    if self._has_period(state) and state.heal.checker.is_observing
+                ]
+                for key in [key for key in tasks if key not in served]:
+                    tasks.pop(key).cancel()
+                    self._observers.pop(key[0], None)
+                if served and services is None:
+                    services = self._create_services()
+                    group.create_task(services.clock.run())
+                for key in served:
+                    if key not in tasks and services and services.clock.is_synchronized:
+                        tasks[key] = group.create_task(self._observe_shard(services, *key[:2]))
+
+    def _has_period(self, state: ShardState) -> bool:
+        period, spec = state.heal.checker.state.period, self._context.spec
+        return period is not None and period.continuation_index == spec.continuation_index
+
+    def _create_services(self) -> ObserverServices:
+        context, judges = self._context, self._judges
+        clock = ObserverClock(context)
+        locations = LocationTable(get_placement_cache(context), clock)
+        budget = WorkBudget(judges.get_lag_seconds, context.spec.scenario.checker.max_judge_lag)
+        reader = ScannerReader(context, budget)
+        return ObserverServices(context.spec, judges.journal, clock, locations, reader, budget)
+
+    async def _observe_shard(
+        self, services: ObserverServices, shard: int, state: ShardState
+    ) -> NoReturn:
         while True:
-            await asyncio.sleep(_POLL_SECONDS)
-            served = [
-                item for item in judges.list_served_states() if _is_observed(context, item[1])
-            ]
-            for key in [key for key in observers if key not in served]:
-                observers.pop(key).cancel()
-            if served and services is None:
-                services = _create_services(context, judges)
-                group.create_task(services.clock.run())
-            for key in served:
-                if key not in observers and services and services.clock.is_synchronized:
-                    observers[key] = group.create_task(_observe_shard(services, *key))
+            try:
+                self._observers[shard] = ShardObserver(services, shard, state)
+                await self._observers[shard].run()
+            except Exception:
+                logger.exception("the observer of shard %d has failed", shard)
+            await asyncio.sleep(_RETRY_SECONDS)
 
+    async def _poll_shard(self, request: ObserverRequest) -> ObserverStatus:
+        shard_state = await self._judges.get_state(request.shard)
+        consumer, has_period = shard_state.heal, self._has_period(shard_state)
+        state = consumer.checker.state
+        is_observing = has_period and consumer.checker.is_observing
+        first_sequence = request.first_sequence * (request.instance_id == consumer.instance_id)
+        violations = state.violations.list_changes(first_sequence) if has_period else []
+        held = self._holds.list_held_blocks(state) if is_observing and not state.failure else []
+        read_counts = Counter[int]()
+        if observer := self._observers.get(request.shard):
+            observer.add_suspects(request.suspects)
+            held += observer.list_held_blocks()
+            read_counts, observer.read_counts = observer.read_counts, read_counts
+        return ObserverStatus(
+            instance_id=consumer.instance_id,
+            is_observing=is_observing,
+            violations=violations[:MAX_VIOLATIONS_PER_POLL],
+            has_dropped_violations=has_period and first_sequence < state.violations.first_sequence,
+            backlog=compute_backlog(consumer.checker) if is_observing else HealBacklog(),
+            held_addresses=held,
+            open_block_count=len(state.open_blocks),
+            read_counts=dict(read_counts),
+        )
 
-def _is_observed(context: NodeContext, state: ShardState) -> bool:
-    period = state.heal.checker.state.period
-    index = context.spec.continuation_index
-    return period is not None and period.is_open and period.continuation_index == index
-
-
-def _create_services(context: NodeContext, judges: JudgeService) -> ObserverServices:
-    clock = ObserverClock(context)
-    locations = LocationTable(get_placement_cache(context), clock)
-    budget = WorkBudget(judges.get_lag_seconds, context.spec.scenario.checker.max_judge_lag)
-    return ObserverServices(
-        context.spec, judges.journal, clock, locations, ScannerReader(context), budget
-    )
-
-
-async def _observe_shard(services: ObserverServices, shard: int, state: ShardState) -> NoReturn:
-    while True:
-        try:
-            await ShardObserver(services, shard, state).run()
-        except Exception:
-            logger.exception("the observer of shard %d has failed", shard)
-        await asyncio.sleep(_RETRY_SECONDS)
+    def _list_blocks(self, shard: int, server: int) -> Int64Array:
+        observer = self._observers.get(shard)
+        addresses = observer.list_recent_writes(server, MAX_SERVER_BLOCKS) if observer else []
+        return np.array(addresses, np.int64)

@@ -5,6 +5,7 @@ Passes overlap, so a silent scanner, placement query or reference clock delays o
 
 import asyncio
 import contextlib
+from collections import Counter
 from time import monotonic
 from typing import NamedTuple, NoReturn
 
@@ -18,8 +19,8 @@ from stamphunt.audit.observer.reader import CopyReads, ScannerReader
 from stamphunt.audit.observer.samples import NO_WRITES, NewWrites, StoredBlocks, WriteSampler
 from stamphunt.audit.observer.schedule import ReadSchedule, Watch
 from stamphunt.journal.client import JournalClient
-from stamphunt.judge.heal.consumer import list_block_states
 from stamphunt.judge.heal.deadlines import Bound, compute_resolution, convert_seconds
+from stamphunt.judge.heal.holds import HoldPolicy
 from stamphunt.judge.heal.records import (
     NEVER,
     NO_SERVER,
@@ -31,7 +32,7 @@ from stamphunt.judge.ordering.stage_state import OperationState
 from stamphunt.judge.shard_state import ShardState
 from stamphunt.judge.sorted_runs import NO_KEY
 from stamphunt.model.arrays import BoolArray, Int64Array, expand_ranges
-from stamphunt.model.content import MISSING, ZEROS
+from stamphunt.model.content import MISSING, UNREADABLE, ZEROS
 from stamphunt.model.layout import FILE_SHIFT
 from stamphunt.model.messages import MessageType, encode_message
 from stamphunt.model.placement import LocatedExtent
@@ -41,6 +42,7 @@ from stamphunt.model.run import RunSpec
 _INTERVAL_PER_RESOLUTION = 0.4
 _WAIT_PER_RESOLUTION = 0.2
 _MAX_INTERVAL_SECONDS = 1.0
+_RAPID_INTERVAL_SECONDS = 0.06
 _MAX_CALLS_PER_SECOND = 2400  # for new writes, of all shards to all servers
 _MAX_RUNNING_PASSES = 64
 _QUERY_INTERVAL_SECONDS = 1.0  # between fresh queries that no deadline needs
@@ -49,6 +51,9 @@ _MAX_WATERMARK_AGE_SECONDS = 1.0  # then a client host is silent
 _MAX_UNREPORTED_WRITES = 1024
 _INITIAL_BLOCKS = 2048
 _SWEPT_BLOCKS = 512
+_PINNED_SHARE = 4  # of a server's holds, at the begin of its fault and again at the end
+_SETTLED_AGE = convert_seconds(2)  # a planned write's block is read only if unchanged for this long
+_MAX_INVALID_BYTES = 256 << 10  # of one message, apart from its last block
 
 
 class ObserverServices(NamedTuple):
@@ -71,6 +76,7 @@ class _PassBlocks(NamedTuple):
     write_times: Int64Array  # NEVER for a block that is not among the new writes
     summary: MatchSummary | None
     server_samples: dict[int, Int64Array]
+    planned_stamps: Int64Array  # MISSING, unless only a planned write has chosen the block
 
 
 class ShardObserver:
@@ -100,6 +106,38 @@ class ShardObserver:
         self._random = np.random.default_rng(shard)
         self._next_query_time = 0
         self._wake_up = asyncio.Event()
+        self._hold_limit = HoldPolicy.from_spec(spec).limit
+        self._pinned: dict[str, list[int]] = {}  # by fault: blocks that had matched before its end
+        self.read_counts = Counter[int]()  # by server, until the caller resets it
+
+    def add_suspects(self, addresses: Int64Array) -> None:
+        for address in addresses.tolist():
+            if address not in self._schedule.watches:
+                self._schedule.add_write(address, 0, None)
+                self._wake_up.set()
+
+    def list_held_blocks(self) -> list[int]:
+        """Return the pinned blocks, and the unequal ones that the rule has not reached."""
+        state = self._checker.state
+        unequal = [
+            address
+            for address, watch in self._schedule.watches.items()
+            if watch.last and watch.recorded_at >= self._ordered.position
+            if address not in state.open_blocks and len({*watch.last.contents} - {UNREADABLE}) > 1
+        ]
+        pinned = [address for addresses in self._pinned.values() for address in addresses]
+        return pinned + unequal[: self._hold_limit]
+
+    def list_recent_writes(self, server: int, limit: int) -> list[int]:
+        """Return those of the last heal window: the ones that have matched, and then the others."""
+        since = self._clock.estimate_time() - self._checker.window
+        unmatched = sorted(
+            (block.start, address)
+            for address, block in self._checker.state.open_blocks.items()
+            if block.is_write and block.start > since and server in block.servers
+        )
+        matched = self._stored.list_written_blocks(server, since, limit)
+        return [*matched, *(address for _, address in unmatched)][-limit:]
 
     async def run(self) -> NoReturn:
         slots = asyncio.Semaphore(_MAX_RUNNING_PASSES)
@@ -111,16 +149,22 @@ class ShardObserver:
                 self._wake_up.clear()
                 task = group.create_task(self._run_pass())
                 task.add_done_callback(lambda _: slots.release())
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(self._interval):
-                        await self._wake_up.wait()
+                await self._wait_for_next_pass()
+
+    async def _wait_for_next_pass(self) -> None:
+        await asyncio.sleep(0)  # the pass chooses its blocks
+        is_rapid = self._schedule.needs_rapid_passes
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_RAPID_INTERVAL_SECONDS if is_rapid else self._interval):
+                await self._wake_up.wait()
 
     async def _follow_writes(self) -> NoReturn:
         spec = self._spec
         seconds = len(spec.server_names) * spec.layout.shard_count / _MAX_CALLS_PER_SECOND
         seconds = max(min(seconds, self._window_seconds / 4), self._interval * 0.9)
         while True:
-            writes = await self._sampler.read_writes(self._clock.estimate_time())
+            fraction = self._budget.update_fraction()
+            writes = await self._sampler.read_writes(self._clock.estimate_time, fraction)
             if writes.summary:
                 await self._new_writes.put(writes)
                 self._wake_up.set()
@@ -141,7 +185,7 @@ class ShardObserver:
             if len(addresses):
                 found = await self._locations.locate_blocks(addresses, self._query_timeout, True)
                 servers = found.build_server_matrix()
-                self._stored.add_blocks(addresses, servers)
+                self._stored.add_blocks(addresses, servers, np.zeros_like(addresses))
                 is_short = (servers != NO_SERVER).sum(axis=1) < replica_count
                 is_short &= np.array([item.queried_at >= 0 for item in found.extents])[
                     found.indexes
@@ -156,8 +200,6 @@ class ShardObserver:
     async def _run_pass(self) -> None:
         self._budget.add_work(self._consumer.work_seconds)
         self._consumer.work_seconds, started_at = 0.0, monotonic()
-        if not self._budget.allows_pass():
-            return
         clock, faulty_servers = self._clock, self._schedule.update_faults()
         batch = self._collect_blocks(clock.estimate_time(), faulty_servers)
         self._budget.add_work(monotonic() - started_at)
@@ -182,11 +224,14 @@ class ShardObserver:
             await self._record_reads(
                 batch._replace(server_samples={}), locations, reads, begin, is_waiting, True
             )
+        self.read_counts.update(reads.servers[reads.contents != UNREADABLE].tolist())
 
     def _collect_blocks(self, now: int, faulty_servers: set[int]) -> _PassBlocks:
         schedule = self._schedule
         writes = NO_WRITES if self._new_writes.empty() else self._new_writes.get_nowait()
-        self._watch_unreported_writes(now)
+        planned = self._sampler.take_planned_writes(now)
+        if not self._budget.is_exceeded():
+            self._watch_unreported_writes(now)
         watches = {
             item.address: item for item in schedule.take_due_watches(now, self._ordered.position)
         }
@@ -201,16 +246,31 @@ class ShardObserver:
         stamps, times = np.full_like(addresses, MISSING), np.full_like(addresses, NEVER)
         is_written = np.isin(addresses, writes.addresses)
         indexes = writes.addresses.searchsorted(addresses[is_written])
-        states = list_block_states(self._ordered.judge, addresses[~is_written])
-        stamps[~is_written] = [
-            item.stamps[0] if len(item.stamps) == 1 else MISSING for item in states
-        ]
+        stamps[~is_written] = self._get_single_stamps(addresses[~is_written], NEVER)
         stamps[is_written], times[is_written] = writes.stamps[indexes], writes.times[indexes]
         for index, watch in enumerate(watches.values()):
             stamps[index] = watch.stamp or stamps[index]
+        added = np.setdiff1d(np.fromiter(planned.keys() - schedule.watches, np.int64), addresses)
+        added_stamps = self._get_single_stamps(added, now - _SETTLED_AGE)
+        added, added_stamps = added[added_stamps != MISSING], added_stamps[added_stamps != MISSING]
+        planned_stamps = np.fromiter(map(planned.__getitem__, added.tolist()), np.int64)
         return _PassBlocks(
-            list(watches.values()), addresses, stamps, times, writes.summary, samples
+            list(watches.values()),
+            np.concatenate((addresses, added)),
+            np.concatenate((stamps, added_stamps)),
+            np.concatenate((times, np.full_like(added, NEVER))),
+            writes.summary,
+            samples,
+            np.concatenate((np.full_like(addresses, MISSING), planned_stamps)),
         )
+
+    def _get_single_stamps(self, addresses: Int64Array, max_position: int) -> Int64Array:
+        """Return MISSING for several legal contents, or for a change after `max_position`."""
+        if not len(addresses):
+            return addresses
+        states = self._ordered.judge.get_block_states(addresses)
+        is_single = (np.diff(states.offsets) == 1) & (states.changed_positions <= max_position)
+        return np.where(is_single, states.stamps[states.offsets[:-1]], MISSING)
 
     def _watch_unreported_writes(self, now: int) -> None:
         """The clients of a silent host go on with their plans, of which the log has the intents."""
@@ -231,17 +291,30 @@ class ShardObserver:
         """A server's stored blocks are read after its fault, and again at the deadline."""
         state, samples = self._checker.state, dict[int, Int64Array]()
         self._sample_times = {key: self._sample_times.get(key, 0) for key in state.fault_heals}
+        self._pinned = {key: self._pinned[key] for key in self._pinned if key in state.fault_heals}
         for key, heal in state.fault_heals.items():
-            if (
-                self._sample_times[key] <= now
-                and heal.has_ended_by(now)
-                and self._has_stored_blocks
-            ):
+            sample_time = self._sample_times[key]
+            if key not in self._pinned:
+                self._pinned[key] = self._list_pinnable_blocks(heal.servers)
+            if sample_time <= now and heal.has_ended_by(now) and self._has_stored_blocks:
                 remaining = heal.compute_deadline(state.faults, Bound.EARLIEST, now).remaining
                 self._sample_times[key] = now + remaining if remaining > 0 else NEVER
+                pinned = np.array(self._pinned[key], np.int64)
                 for server in set(heal.servers) - faulty_servers:
-                    samples[server] = self._stored.list_blocks(server)
+                    samples[server] = np.union1d(self._stored.list_blocks(server), pinned)
+                if remaining <= 0:
+                    self._pinned[key] = []
+                elif not sample_time:
+                    self._pinned[key] += self._list_pinnable_blocks(heal.servers)
         return samples
+
+    def _list_pinnable_blocks(self, servers: tuple[int, ...]) -> list[int]:
+        """A power loss or a heal can damage the latest writes, and an overwrite would hide it."""
+        if not self._spec.scenario.workload.steering_fraction:
+            return []
+        limit = -(-self._hold_limit // _PINNED_SHARE)
+        lists = (self._stored.list_written_blocks(server, 0, limit) for server in servers)
+        return [address for addresses in lists for address in addresses]
 
     async def _record_reads(
         self,
@@ -260,7 +333,14 @@ class ShardObserver:
         is_stored = ~is_watched & (batch.write_times == NEVER)  # a peer's fault has its own sample
         is_match = reads.select_matches(batch.stamps, self._spec.contract.replica_count, is_stored)
         is_match &= batch.stamps != MISSING
-        self._stored.add_blocks(addresses[is_match], reads.servers[is_match])
+        times = np.where(batch.write_times == NEVER, 0, batch.write_times)
+        self._stored.add_blocks(addresses[is_match], reads.servers[is_match], times[is_match])
+        # Before a planned write, only a copy that was read and is wrong opens an obligation.
+        expected = batch.stamps[:, None], batch.planned_stamps[:, None], UNREADABLE
+        is_explained = np.logical_or.reduce([reads.contents == item for item in expected]).all(
+            axis=1
+        )
+        is_selected = is_selected & ~(is_explained & (batch.planned_stamps != MISSING))
         # The rule needs the servers of a late block, because their faults may extend its deadline.
         is_listed = is_watched | ~is_match | (batch.write_times < end.time - self._checker.window)
         is_unsampled = ~is_stored & ~is_watched & ~is_match & is_selected
@@ -272,10 +352,12 @@ class ShardObserver:
             for server, sample in batch.server_samples.items()
             for address in np.intersect1d(sample, addresses[indexes]).tolist()
         }
-        blocks = []
+        blocks, byte_count = [], 0
         columns = indexes, addresses[indexes], reads.contents[indexes], batch.write_times[indexes]
         for index, address, contents, time in zip(*(c.tolist() for c in columns), strict=True):
             location, since, _ = locations.extents[locations.indexes[index]]
+            data = reads.invalid_bytes.get(address, {}) if byte_count < _MAX_INVALID_BYTES else {}
+            byte_count += sum(map(len, data.values()))
             found = BlockObservation(
                 address,
                 location,
@@ -285,6 +367,8 @@ class ShardObserver:
                 self._locations.may_move_unseen(location),
                 time,
                 former_servers.get(address, NO_SERVER),
+                self._locations.get_extent(address),
+                dict(data),
             )
             blocks.append(found)
             watch = schedule.watches.get(address)
@@ -296,10 +380,11 @@ class ShardObserver:
                 watch.last = None
             if watch and schedule.record_read(watch, found, end.time, bool(is_match[index])):
                 self._wake_up.set()
+        deferred = addresses[~is_selected & (batch.write_times != NEVER)]
         summary = batch.summary and structs.replace(
             batch.summary,
             unsampled=addresses[is_unsampled].tolist(),
-            deferred=batch.summary.deferred + ([] if is_last else addresses[~is_selected].tolist()),
+            deferred=batch.summary.deferred + ([] if is_last else deferred.tolist()),
         )
         has_data = is_match & (batch.stamps != ZEROS)
         match_counts = {

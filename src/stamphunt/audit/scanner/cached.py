@@ -9,7 +9,7 @@ import time
 
 import numpy as np
 
-from stamphunt.audit.protocol import MEDIA_ERROR, CachedReadRequest
+from stamphunt.audit.protocol import MEDIA_ERROR, CachedContents, CachedReadRequest
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.content import MISSING, UNREADABLE
 from stamphunt.model.layout import Layout, split_address
@@ -22,22 +22,25 @@ from stamphunt.targets.protocol import (
     ReplicaUnavailableError,
 )
 
+_MAX_INVALID_BYTES = 128 << 10  # of one reply, apart from its last block
+
 
 def read_cached_blocks(
     layout: Layout, reader: ReplicaReader, request: CachedReadRequest
-) -> Int64Array:
+) -> CachedContents:
     """Return the content IDs of the first ranges: as many as `request.max_seconds` allows."""
     deadline = time.monotonic() + request.max_seconds
     contents, end = np.full(int(request.counts.sum()), MISSING), 0
+    invalid_bytes: dict[int, bytes] = {}
     keys = request.keys or [""] * len(request.counts)
     for address, count, key in zip(
         request.addresses.tolist(), request.counts.tolist(), keys, strict=True
     ):
         start, end = end, end + count
-        _read_range(layout, reader, request, key, address, contents[start:end])
+        _read_range(layout, reader, request, key, address, contents[start:end], invalid_bytes)
         if time.monotonic() > deadline:
             break
-    return contents[:end]
+    return CachedContents(contents[:end], invalid_bytes)
 
 
 def _read_range(
@@ -47,6 +50,7 @@ def _read_range(
     key: str,
     address: int,
     contents: Int64Array,
+    invalid_bytes: dict[int, bytes],
 ) -> None:
     """Fill `contents` for the blocks from `address` on. A media error fails no neighbor."""
     size, (file_index, block) = layout.block_size, split_address(address)
@@ -57,13 +61,18 @@ def _read_range(
     except (OSError, ReplicaUnavailableError) as error:
         is_damaged = request.may_flush and getattr(error, "errno", None) in MEDIA_ERRORS
         if is_damaged and (half := len(contents) // 2):
-            _read_range(layout, reader, request, key, address, contents[:half])
-            _read_range(layout, reader, request, key, address + half, contents[half:])
+            _read_range(layout, reader, request, key, address, contents[:half], invalid_bytes)
+            _read_range(
+                layout, reader, request, key, address + half, contents[half:], invalid_bytes
+            )
         else:
             contents[:] = MEDIA_ERROR if is_damaged else UNREADABLE
     else:
         buffer = np.frombuffer(bytearray(data), np.uint8, len(data) // size * size)
         identify_range(buffer, size, layout.run_id, address, contents)
+        for index in np.flatnonzero(contents < MISSING).tolist() if request.may_flush else ():
+            if len(invalid_bytes) * size < _MAX_INVALID_BYTES:
+                invalid_bytes[address + index] = data[index * size : (index + 1) * size]
 
 
 def _read_bytes(

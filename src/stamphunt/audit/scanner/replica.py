@@ -15,7 +15,13 @@ from typing import NamedTuple, TypeVar, cast
 
 import numpy as np
 
-from stamphunt.audit.protocol import INSPECT_FILES, READ_CACHED, CachedReadRequest, FilesRequest
+from stamphunt.audit.protocol import (
+    INSPECT_FILES,
+    READ_CACHED,
+    CachedContents,
+    CachedReadRequest,
+    FilesRequest,
+)
 from stamphunt.audit.scanner.cached import read_cached_blocks
 from stamphunt.audit.scanner.files import inspect_files
 from stamphunt.audit.scanner.scan import Scan, ScanService
@@ -74,7 +80,7 @@ def serve_scanner(context: NodeContext, target: Target) -> None:
         except Exception as error:
             raise RemoteError(f"the scan failed: {type(error).__name__}: {error}") from error
 
-    async def handle_cached_read(request: CachedReadRequest) -> Int64Array:
+    async def handle_cached_read(request: CachedReadRequest) -> CachedContents:
         """Reads that hang must not take the threads of the scans."""
         if cached_read_slots.locked():
             raise RemoteError(f"{_MAX_CACHED_READS} cached reads are still running")

@@ -6,7 +6,6 @@ import numpy as np
 
 from stamphunt.audit.scope import ADDRESS_LIMIT, Scope
 from stamphunt.audit.worker.judges import Judges
-from stamphunt.judge.protocol import EXPLAIN_BLOCK
 
 _BLOCKS_PER_STEP = 1024
 
@@ -14,7 +13,6 @@ _BLOCKS_PER_STEP = 1024
 class AcknowledgedBlock(NamedTuple):
     address: int
     stamps: list[int]  # its legal contents
-    is_quiescent: bool  # this or another such block of the extent predates the search's generation
 
 
 async def find_acknowledged_blocks(
@@ -39,20 +37,9 @@ async def find_acknowledged_blocks(
         extents, firsts = np.unique(
             extent_group.geometry.get_extents(addresses[indexes]), return_index=True
         )
-        quiescent_addresses = addresses[indexes[history.is_quiescent[indexes]]]
-        quiescent_extents = set(extent_group.geometry.get_extents(quiescent_addresses).tolist())
         for extent, index in zip(extents.tolist(), indexes[firsts].tolist(), strict=True):
             found[extent] = AcknowledgedBlock(
-                int(addresses[index]),
-                history.states.get_stamps(index),
-                extent in quiescent_extents,
+                int(addresses[index]), history.states.get_stamps(index)
             )
         extent_group = extent_group.select_extents(~np.isin(extent_group.numbers, extents))
     return found
-
-
-async def find_first_acknowledgement(judges: Judges, shard: int, address: int) -> int | None:
-    """Return the earliest position at which one of the block's latest writes was acknowledged."""
-    explanation = await judges.call(shard, EXPLAIN_BLOCK, (address, 0))
-    ends = (item.end for item in explanation.operations if item.outcome == "acknowledged")
-    return min((end for end in ends if end is not None), default=None)

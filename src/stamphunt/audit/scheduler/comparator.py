@@ -1,37 +1,29 @@
-"""Merges a worker's result with the faults and the placement, and reports what it proves.
+"""Reports the lasting differences that the final audit finds after the last deadline.
 
 A difference on a replica proves something only if the placement queries before and after the read
 show the same location, and if every heal window had ended before the read began.
 
 Without a version, an extent that moved away and back looks unchanged. So on a store that moves
-data, its missing copy counts only if it is missing again one heal window later. The same holds
-within a heal window of this process's first query, which cannot tell a new copy from an old one.
+data, its missing copy counts only if it is missing again one heal window later.
 """
 
-import asyncio
 import contextlib
 import math
 import secrets
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from dataclasses import dataclass, field, replace
-from functools import partial
-from typing import NamedTuple, TypeVar
 
 import numpy as np
 from msgspec import structs
 
+from stamphunt.audit.evidence.violations import iterate_violations
 from stamphunt.audit.extent_map import ExtentMap
-from stamphunt.audit.recheck.pending_confirmations import (
-    CONFIRMATION_TIMEOUT_SECONDS,
-    PLACEMENT_RETRY_SECONDS,
-    PendingConfirmations,
-    UnknownExtentError,
-)
-from stamphunt.audit.recheck.rows import select_unhealed
+from stamphunt.audit.heal_follower import HealFollower
 from stamphunt.audit.scanner.late_reads import RELEASE_READS
+from stamphunt.audit.scheduler.acknowledged import find_acknowledged_blocks
 from stamphunt.audit.scheduler.environment import AuditEnvironment, Generation
-from stamphunt.audit.scheduler.late_heals import LateHealWatch
 from stamphunt.audit.scope import NO_ADDRESSES, Ranges, Scope, list_files, merge_addresses
+from stamphunt.audit.timeouts import UNVERSIONED_CONFIRMATIONS
 from stamphunt.audit.worker.observation import (
     Observation,
     count_excused_replies,
@@ -41,27 +33,22 @@ from stamphunt.audit.worker.observation import (
     select_wrong_replies,
 )
 from stamphunt.audit.worker.protocol import ComparisonRequest, ComparisonResult
-from stamphunt.audit.worker.sources import BlockContents, SourceGroup, SourcePlan
+from stamphunt.audit.worker.sources import SourceGroup, SourcePlan
+from stamphunt.judge.heal.copies import BlockState
+from stamphunt.judge.heal.deadlines import convert_seconds
+from stamphunt.judge.heal.records import NO_SERVER, BlockObservation
+from stamphunt.judge.heal.violations import ReplicaViolation
 from stamphunt.model.accounting import UncheckedReason
 from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.content import MISSING, UNREADABLE, ZEROS
 from stamphunt.model.health import Indexes
-from stamphunt.model.placement import ExtentState
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.runtime.exemptions import count_exemption
-from stamphunt.targets.placement_client import PlacementClient, PlacementUnavailableError
+from stamphunt.targets.placement_client import PlacementClient
 from stamphunt.transport.method import RpcError
 
-Result = TypeVar("Result")
-
 _RELEASE_TIMEOUT_SECONDS = 3.0
-_MAX_CONFIRMATION_COUNT = 32
 _MAX_CONFIRMATION_SECONDS = 3.0
-
-
-class _ReadContents(NamedTuple):
-    addresses: Int64Array
-    contents: Int64Array  # one row per copy
 
 
 @dataclass(frozen=True)
@@ -93,19 +80,11 @@ class ComparisonOutcome:
 class Comparator:
     """Coroutines raise SourceError and RpcError, of which PlacementUnavailableError is one."""
 
-    def __init__(
-        self,
-        environment: AuditEnvironment,
-        late_heals: LateHealWatch,
-        confirmations: PendingConfirmations | None = None,
-    ) -> None:
-        """With `confirmations`, a wrong copy waits for a placement query, even if cancelled."""
-        self._confirmations = confirmations
-        self._placement_timeout = CONFIRMATION_TIMEOUT_SECONDS if confirmations else 0.0
+    def __init__(self, environment: AuditEnvironment, heals: HealFollower) -> None:
         self._environment = environment
         self._faults = environment.faults
         self._reporter = environment.reporter
-        self._late_heals = late_heals
+        self._heals = heals
 
     async def compare_blocks(
         self,
@@ -113,13 +92,8 @@ class Comparator:
         generation: Generation,
         slot: int | None = None,
         on_read: Callable[[], None] = lambda: None,
-        listed: ExtentMap | None = None,
     ) -> ComparisonOutcome:
-        """`generation` is the request's start generation.
-
-        `listed` has locations that were queried just now, of which the request may read only some
-        copies. Then each copy is judged by the history alone.
-        """
+        """`generation` is the request's start generation."""
         start_seconds = self._faults.get_time()
         if request.plan.is_read_back:
             return await self._read_back_blocks(request, slot, on_read)
@@ -131,75 +105,50 @@ class Comparator:
         is_void = ~is_undecided
         if result.second is not None:
             is_confirmed = first.select_quiescent_suspects()
-            is_wrong = select_wrong(
-                first.select_blocks(is_confirmed),
-                result.second,
-                False,
-                has_all_copies=listed is None,
-            )
-            is_wrong &= ~self._select_unversioned_missing(
-                extent_map, result.second, start_seconds, has_all_copies=listed is None
-            )
-            report_replicas = partial(self._report_replicas, extent_map, result.second, is_wrong)
-            is_decided, is_void[is_confirmed] = await self._confirm_mismatch(
-                partial(report_replicas, generation.seconds, start_seconds, listed),
-                result.second,
-                is_wrong,
+            is_wrong = select_wrong(first.select_blocks(is_confirmed), result.second, False)
+            is_wrong &= ~self._select_unversioned_missing(extent_map, result.second)
+            is_decided, is_void[is_confirmed] = await self._report_replicas(
+                extent_map, result.second, is_wrong, generation.seconds, start_seconds
             )
             is_undecided[is_confirmed] = ~is_decided
         undecided = self._defer_blocks(first, extent_map, is_undecided & ~is_void)
         return ComparisonOutcome(result, undecided, first.addresses[is_void])
 
-    async def read_due_copies(
-        self,
-        extent_map: ExtentMap,
-        addresses: Int64Array,
-        generation: Generation,
-        record_copies: Callable[[BlockContents, BoolArray], Awaitable[None]],
-    ) -> None:
-        """Read the replicas twice, without the judges.
+    async def report_missing_copies(self, extent_map: ExtentMap, generation: Generation) -> bool:
+        """Report the extents with acknowledged data that lack a copy. They must be due.
 
-        `record_copies` gets the contents, and a mask of those that must include every write before
-        `generation`. Both have one row per copy. The mask omits the blocks whose copies all hold
-        one version. If the extents are UNKNOWN, `record_copies` is called after the return.
+        Return False if a move or a fault has voided that.
         """
-        start_seconds = self._faults.get_time()
-        group = SourceGroup(self._environment.context, self._environment.plan_sources(extent_map))
-        first_read = await group.read_blocks(addresses)
-        found = _ReadContents(addresses, first_read.contents)
-        is_stable = found.contents == (await group.read_blocks(addresses)).contents
-        is_stable &= ~self._select_unversioned_missing(extent_map, found, start_seconds)
-        is_stable &= select_unhealed(found.contents.T)
-
-        async def confirm_read() -> None:
-            is_due, _ = await self._select_due_copies(
-                extent_map, found, is_stable, generation.seconds, start_seconds
-            )
-            await record_copies(first_read, is_due)
-
-        await self._run_confirmation(confirm_read, "unjudged", addresses[is_stable.any(axis=0)])
-
-    async def confirm_earlier_read(
-        self,
-        extent_map: ExtentMap,
-        addresses: Int64Array,
-        contents: Int64Array,
-        generation: Generation,
-        start_seconds: float,
-    ) -> BoolArray:
-        """Like `read_due_copies`, for `contents` that another process read at `start_seconds`."""
-        is_valid, is_due = await self.confirm_copies(extent_map, generation.seconds, start_seconds)
-        # A location that this process did not know at the read may follow a move away and back.
-        located_seconds = self._environment.locator.history.located_seconds
-        is_due &= is_valid & extent_map.mark_extents(
-            lambda extent, _: located_seconds.get(extent, math.inf) <= start_seconds
+        environment, start_seconds = self._environment, self._faults.get_time()
+        arrivals, layout = environment.locator.arrivals, environment.context.spec.layout
+        short = extent_map.select_extents(
+            extent_map.mark_extents(lambda _, location: arrivals.lacks_copies(location))
         )
-        indexes = extent_map.extent_group.get_extent_indexes(addresses)
-        # It is too late for the reads of `_select_possibly_moved`.
-        has_version = extent_map.mark_extents(lambda _, location: bool(location.version))
-        is_due = is_due[:, indexes] & (has_version[indexes] | (contents > ZEROS))
-        found = _ReadContents(addresses, contents)
-        return is_due & ~self._select_unversioned_missing(extent_map, found, start_seconds)
+        if not short.locations:
+            return True
+        scope = Scope(Ranges.from_files(layout, layout.file_blocks), short.extent_group)
+        positions = await environment.judges.take_generation()
+        if not (blocks := await find_acknowledged_blocks(environment.judges, scope, positions)):
+            return True
+        is_valid = await self._confirm_locations(short, generation.seconds, start_seconds)
+        violations = []
+        for index in np.flatnonzero(is_valid).tolist():
+            extent, location = short.extent_group.numbers.item(index), short.locations[index]
+            if (block := blocks.get(extent)) and (shortage := arrivals.get_shortage(extent)):
+                contents = (UNREADABLE,) * len(location.servers)
+                position = positions[layout.get_shard(block.address)]
+                violations.append(
+                    ReplicaViolation(
+                        BlockObservation(block.address, location, contents, extent=extent),
+                        BlockState(block.stamps, position),
+                        (NO_SERVER,),
+                        tuple(sorted({*location.servers, *(shortage.departed or ())})),
+                        position - convert_seconds(start_seconds - shortage.seconds),
+                        position,
+                    )
+                )
+        await self._heals.report_shortages(violations)
+        return len(violations) == len(blocks)
 
     def get_recheck_time(self, undecided: UndecidedBlocks) -> float:
         """Return from when `recheck_blocks` may be called: infinity during a fault."""
@@ -240,23 +189,14 @@ class Comparator:
             return outcome
         second = result.first
         assert second is not None
-        is_newly_missing = self._select_unversioned_missing(extent_map, second, start_seconds)
-        is_newly_missing &= ~self._select_unversioned_missing(extent_map, first, start_seconds)
+        is_newly_missing = self._select_unversioned_missing(extent_map, second)
+        is_newly_missing &= ~self._select_unversioned_missing(extent_map, first)
         is_wrong = select_wrong(first, second, True) & ~is_newly_missing
         is_quiescent = first.history.is_quiescent & second.history.is_quiescent
         is_landing = select_possibly_landing(self._environment.context.spec.layout, first, second)
         is_wrong &= ~is_landing | (is_quiescent & (start_seconds >= unfenced_deadline))
-        is_decided, is_void = await self._confirm_mismatch(
-            partial(
-                self._report_replicas,
-                extent_map,
-                second,
-                is_wrong,
-                undecided.seconds,
-                start_seconds,
-            ),
-            second,
-            is_wrong,
+        is_decided, is_void = await self._report_replicas(
+            extent_map, second, is_wrong, undecided.seconds, start_seconds
         )
         is_undecided = (second.select_suspects() | second.select_busy()) & ~is_decided & ~is_void
         undecided_again = self._defer_blocks(second, extent_map, is_undecided)
@@ -266,46 +206,14 @@ class Comparator:
             )
         return ComparisonOutcome(result, undecided_again, second.addresses[is_void])
 
-    async def _confirm_mismatch(
-        self,
-        report_replicas: Callable[[], Awaitable[tuple[BoolArray, BoolArray]]],
-        found: Observation,
-        is_wrong: BoolArray,
-    ) -> tuple[BoolArray, BoolArray]:
-        """Return the result of `report_replicas`. If it is deferred, the wrong blocks are void."""
-        has_wrong: BoolArray = np.logical_or.reduce(is_wrong)
-        result = await self._run_confirmation(report_replicas, "judged", found.addresses[has_wrong])
-        return result or (np.zeros_like(has_wrong), has_wrong)
-
-    async def _run_confirmation(
-        self, call: Callable[[], Awaitable[Result]], read_kind: str, addresses: Int64Array
-    ) -> Result | None:
-        """Return None if `call` is deferred: the callers' loops and slots serve all extents."""
-        if not self._confirmations:
-            return await call()
-        try:
-            return await self._confirmations.run_call(call)
-        except UnknownExtentError:
-            self._confirmations.defer_call(call, {(read_kind, item) for item in addresses.tolist()})
-            return None
-
-    def _select_unversioned_missing(
-        self,
-        extent_map: ExtentMap,
-        found: Observation | _ReadContents,
-        read_seconds: float,
-        has_all_copies: bool = True,
-    ) -> BoolArray:
+    def _select_unversioned_missing(self, extent_map: ExtentMap, found: Observation) -> BoolArray:
         """Mark, with one row per copy, the missing blocks that an unseen move could explain."""
         locator = self._environment.locator
         is_unversioned = extent_map.mark_extents(lambda _, location: not location.version)
-        may_be_new = extent_map.mark_extents(
-            lambda extent, _: locator.history.may_have_unseen_arrival(extent, read_seconds)
-        )
+        is_tracked = extent_map.mark_extents(lambda extent, _: locator.arrivals.is_tracked(extent))
         indexes = extent_map.extent_group.get_extent_indexes(found.addresses)
         is_missing = np.isin(found.contents, (MISSING, ZEROS)) & locator.cache.moves_data
-        has_source = ~(is_missing.all(axis=0) & has_all_copies)
-        is_missing &= is_unversioned[indexes] | (may_be_new[indexes] & has_source)
+        is_missing &= is_unversioned[indexes] | (~is_tracked[indexes] & ~is_missing.all(axis=0))
         return is_missing
 
     def _defer_blocks(
@@ -370,29 +278,21 @@ class Comparator:
         is_wrong: BoolArray,
         generation_seconds: float,
         start_seconds: float,
-        listed: ExtentMap | None = None,
     ) -> tuple[BoolArray, BoolArray]:
         """Mark the blocks that need no further look, and those whose comparison is void."""
-        if listed:
-            is_wrong = is_wrong & found.select_illegal()
         is_proven, is_void = await self._select_due_copies(
-            extent_map, found, is_wrong, generation_seconds, start_seconds, listed
+            extent_map, found, is_wrong, generation_seconds, start_seconds
         )
         is_reported: BoolArray = np.logical_or.reduce(is_proven)
         if is_reported.any():
             wrong, proven = found.select_blocks(is_reported), is_proven[:, is_reported]
             for servers, mask in extent_map.group_addresses(wrong.addresses):
-                blocks, copies = wrong.select_blocks(mask), proven[:, mask]
-                for listed_servers, part in (listed or extent_map).group_addresses(
-                    blocks.addresses
-                ):
-                    await self._reporter.report_replicas(
-                        servers,
-                        blocks.select_blocks(part),
-                        copies[:, part],
-                        listed_servers=listed_servers if listed else (),
-                    )
-                self._late_heals.watch_mismatch(servers, blocks, copies, generation_seconds)
+                blocks = wrong.select_blocks(mask)
+                await self._reporter.report_replicas(servers, blocks, proven[:, mask])
+            layout = self._environment.context.spec.layout
+            await self._heals.watch_violations(
+                iterate_violations(layout, extent_map, wrong, proven)
+            )
         # A new copy of reported bytes adds nothing. Its heal window would restart with each move.
         is_equal = found.contents[:, np.newaxis] == found.contents
         has_reported_bytes = (is_equal & is_proven).any(axis=1)
@@ -402,71 +302,60 @@ class Comparator:
     async def _select_due_copies(
         self,
         extent_map: ExtentMap,
-        found: Observation | _ReadContents,
+        found: Observation,
         is_wrong: BoolArray,
         generation_seconds: float,
         start_seconds: float,
-        listed: ExtentMap | None = None,
     ) -> tuple[BoolArray, BoolArray]:
         """Mark the copies of `is_wrong` that no move or fault excuses, and the void blocks."""
         has_wrong: BoolArray = np.logical_or.reduce(is_wrong)
         is_void = np.zeros_like(has_wrong)
         if not has_wrong.any():
             return is_wrong, is_void
-        found = _ReadContents(found.addresses[has_wrong], found.contents[:, has_wrong])
+        found = found.select_blocks(has_wrong)
         extent_map = extent_map.select_holding(found.addresses)
         indexes = extent_map.extent_group.get_extent_indexes(found.addresses)
-        previous = listed.select_holding(found.addresses) if listed else extent_map
         if not all(location.version for location in extent_map.locations):
             is_void[has_wrong] = await self._select_possibly_moved(
-                extent_map, previous, found, is_wrong[:, has_wrong]
+                extent_map, found, is_wrong[:, has_wrong]
             )
-        current, is_valid = await self._confirm_deadlines(
-            previous, generation_seconds, start_seconds
-        )
-        is_void[has_wrong] |= ~(is_valid & previous.mark_unchanged(current))[indexes]
+        is_valid = await self._confirm_locations(extent_map, generation_seconds, start_seconds)
+        is_void[has_wrong] |= ~is_valid[indexes]
         is_proven = is_wrong & ~is_void
-        if listed:  # the move of a peer does not explain an older stamp
-            is_valid &= (
-                self._environment.compute_due_times(current, generation_seconds) <= start_seconds
-            )
-            has_stayed = [
-                [server in new.servers and old.key == new.key for server in old.servers]
-                for old, new in zip(extent_map.locations, current.locations, strict=True)
-            ]
-            is_stale = is_wrong[:, has_wrong] & (found.contents > ZEROS)
-            is_proven[:, has_wrong] |= is_stale & (np.array(has_stayed).T & is_valid)[:, indexes]
-        is_proven[:, has_wrong] &= self._select_arrived(extent_map, start_seconds)[:, indexes]
+        is_proven[:, has_wrong] &= np.where(
+            found.select_illegal().all(axis=0),
+            self._select_arrived(extent_map, start_seconds, has_source=False)[:, indexes],
+            self._select_arrived(extent_map, start_seconds, has_source=True)[:, indexes],
+        )
         locator = self._environment.locator
         client = self._environment.context.get_singleton(PlacementClient)
         read_age = self._faults.get_time() - start_seconds
         if not locator.has_table:
             # An extent's version can miss a move away and back, which leaves no older stamp.
-            may_move = previous.count_copies() < len(locator.registry.get_names())
-            may_move &= previous.mark_extents(
+            may_move = extent_map.count_copies() < len(locator.registry.get_names())
+            may_move &= extent_map.mark_extents(
                 lambda extent, _: client.has_failed_within(read_age, extent)
             )
             is_proven[:, has_wrong] &= (found.contents > ZEROS) | ~may_move[indexes]
         return is_proven, is_void
 
     async def _select_possibly_moved(
-        self, extent_map: ExtentMap, listed: ExtentMap, found: _ReadContents, is_wrong: BoolArray
+        self, extent_map: ExtentMap, found: Observation, is_wrong: BoolArray
     ) -> BoolArray:
         """Query the placement and read the blocks in turn, and mark those that have changed.
 
         Without a version, an extent that moved away and back looks unchanged. To be missed, it
         would have to be away during every one of these reads, and back for every query. Such a move
         can leave a copy absent or incomplete, but not with an older stamp.
-        `listed` has all servers of the extents, and `extent_map` those to read.
         """
         is_wrong = is_wrong & (found.contents <= ZEROS)
         environment = self._environment
         indexes = extent_map.extent_group.get_extent_indexes(found.addresses)
         has_changed = np.zeros(len(found.addresses), np.bool_)
         deadline = self._faults.get_time() + _MAX_CONFIRMATION_SECONDS
-        for _ in range(_MAX_CONFIRMATION_COUNT):
+        for _ in range(UNVERSIONED_CONFIRMATIONS):
             current = await environment.locator.query_locations(extent_map.extent_group)
-            has_changed |= ~listed.mark_unchanged(current)[indexes]
+            has_changed |= ~extent_map.mark_unchanged(current)[indexes]
             group = SourceGroup(environment.context, environment.plan_sources(extent_map))
             contents = (await group.read_blocks(found.addresses)).contents
             is_same = contents == found.contents
@@ -485,55 +374,23 @@ class Comparator:
         Mark the extents that no move, fault or heal window overlapped. Also mark, with one row per
         copy, the copies that have been on their server for long enough to be right.
         """
-        current, is_valid = await self._confirm_deadlines(
-            extent_map, generation_seconds, start_seconds
-        )
-        is_valid &= extent_map.mark_unchanged(current)
-        return is_valid, self._select_arrived(extent_map, start_seconds)
+        is_valid = await self._confirm_locations(extent_map, generation_seconds, start_seconds)
+        return is_valid, self._select_arrived(extent_map, start_seconds, has_source=True)
 
-    async def _confirm_deadlines(
+    async def _confirm_locations(
         self, extent_map: ExtentMap, generation_seconds: float, start_seconds: float
-    ) -> tuple[ExtentMap, BoolArray]:
-        """Return the current locations, and mark the extents that were due at `start_seconds`."""
+    ) -> BoolArray:
+        """Mark the extents that have not moved, and that were due at `start_seconds`."""
         environment = self._environment
-        current = await self._wait_for_locations(extent_map)
+        current = await environment.locator.query_locations(extent_map.extent_group)
         await environment.refresh_faults(extent_map)
-        return current, environment.compute_due_times(
-            extent_map, generation_seconds
-        ) <= start_seconds
+        is_due = environment.compute_due_times(extent_map, generation_seconds) <= start_seconds
+        return is_due & extent_map.mark_unchanged(current)
 
-    async def _wait_for_locations(self, extent_map: ExtentMap) -> ExtentMap:
-        """Only a version shows that an extent has not moved during an outage of the queries.
-
-        A known extent does not wait for an UNKNOWN one, whose blocks the queues offer again.
-        Raises UnknownExtentError if all are UNKNOWN, and a pending confirmation can wait for them.
-        """
-        locator, extent_group = self._environment.locator, extent_map.extent_group
-        has_versions = all(location.version for location in extent_map.locations)
-        deadline = self._faults.get_time() + self._placement_timeout * has_versions
-        while True:
-            try:
-                current = await locator.query_locations(extent_group)
-                is_known = current.mark_extents(lambda _, item: item.state != ExtentState.UNKNOWN)
-                if self._confirmations and has_versions and not is_known.any():
-                    raise UnknownExtentError
-                return current
-            except PlacementUnavailableError:
-                if self._faults.get_time() >= deadline or locator.geometry != extent_group.geometry:
-                    raise
-            await asyncio.sleep(PLACEMENT_RETRY_SECONDS)
-
-    def _select_arrived(self, extent_map: ExtentMap, start_seconds: float) -> BoolArray:
-        history = self._environment.locator.history
-
-        def get_deadline(extent: int, server: int) -> float:
-            expired = history.expired_arrival_deadlines.get((extent, server), -math.inf)
-            return max(history.get_arrival_deadline(extent, server), expired)
-
+    def _select_arrived(self, extent_map: ExtentMap, seconds: float, has_source: bool) -> BoolArray:
+        arrivals, extents = self._environment.locator.arrivals, extent_map.extent_group.numbers
         deadlines = [
-            [get_deadline(extent, server) for server in location.servers]
-            for extent, location in zip(
-                extent_map.extent_group.numbers.tolist(), extent_map.locations, strict=True
-            )
+            [arrivals.compute_deadline(extent, server, has_source) for server in location.servers]
+            for extent, location in zip(extents.tolist(), extent_map.locations, strict=True)
         ]
-        return start_seconds >= np.array(deadlines).T
+        return seconds >= np.array(deadlines).T

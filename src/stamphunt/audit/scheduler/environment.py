@@ -2,9 +2,8 @@
 
 import logging
 import math
-from collections import deque
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import cache
 
 import numpy as np
@@ -21,7 +20,7 @@ from stamphunt.audit.scope import Ranges
 from stamphunt.audit.worker.judges import Judges
 from stamphunt.audit.worker.protocol import ComparisonRequest, ComparisonResult
 from stamphunt.audit.worker.sources import Source, SourceError, SourcePlan
-from stamphunt.model.arrays import Int64Array
+from stamphunt.model.placement import LocatedExtent
 from stamphunt.model.timeline import FaultView
 from stamphunt.runtime.context import NodeContext
 
@@ -30,8 +29,6 @@ logger = logging.getLogger(__name__)
 FloatArray = NDArray[np.float64]
 
 _MAX_QUEUE_DEPTH = 4  # for a list of blocks
-_MAX_RECENT_GENERATIONS = 1024
-_RECENT_GENERATION_INTERVAL_SECONDS = 0.1
 
 
 class Generation(Struct, frozen=True):
@@ -51,16 +48,9 @@ class AuditEnvironment:
     is_checker_unavailable: Callable[[], bool]
     get_killed_call_deadline: Callable[[], float]
     route_count: int  # the clients 0 to `route_count - 1` cover every host and mount
-    recent_generations: deque[Generation] = field(  # a sample, the oldest first
-        default_factory=lambda: deque(maxlen=_MAX_RECENT_GENERATIONS)
-    )
 
     async def take_generation(self) -> Generation:
-        generation = Generation(await self.judges.take_generation(), self.faults.get_time())
-        last_seconds = self.recent_generations[-1].seconds if self.recent_generations else -math.inf
-        if generation.seconds >= last_seconds + _RECENT_GENERATION_INTERVAL_SECONDS:
-            self.recent_generations.append(generation)
-        return generation
+        return Generation(await self.judges.take_generation(), self.faults.get_time())
 
     def compute_window_end(self, servers: Servers | None, start_seconds: float) -> float:
         """Return when a heal window from `start_seconds` ends, with the stalls known so far."""
@@ -75,7 +65,7 @@ class AuditEnvironment:
         `start_seconds` is the time of the start generation. With `ended_only`, open faults do not
         count, and neither does the start generation where no replica is read.
         """
-        history, health = self.locator.history, self.faults.health
+        arrivals, health = self.locator.arrivals, self.faults.health
 
         @cache
         def compute_due_time(servers: Servers) -> float:
@@ -85,31 +75,23 @@ class AuditEnvironment:
             return max(healed_seconds, self.compute_window_end(servers or None, start_seconds))
 
         times = np.array([compute_due_time(item.servers) for item in extent_map.locations])
-        if history.under_replications:
-            for index, extent in enumerate(extent_map.extent_group.numbers.tolist()):
-                if extent in history.under_replications:
-                    location = extent_map.locations[index]
-                    deadline = history.get_heal_deadline(extent, location, ended_only)
-                    times[index] = max(times[index], deadline)
+        # The store does not say where it will put a missing copy, so any server's fault counts.
+        for index in np.flatnonzero(extent_map.mark_extents(self._has_shortage)).tolist():
+            times[index] = max(times[index], health.get_heal_deadline(None, ended_only))
+            shortage = arrivals.get_shortage(extent_map.extent_group.numbers.item(index))
+            if shortage and not ended_only:
+                since_seconds = max(shortage.seconds, start_seconds)
+                times[index] = max(times[index], self.compute_window_end(None, since_seconds))
         return times
-
-    async def locate_due_extents(self, addresses: Int64Array, generation: Generation) -> ExtentMap:
-        """Return the extents of `addresses` that may be compared with `generation` now."""
-        located = await self.locator.locate_readable_blocks(addresses)
-        is_due = self.compute_due_times(located, generation.seconds) <= self.faults.get_time()
-        return located.select_extents(is_due)
 
     async def refresh_faults(self, extent_map: ExtentMap) -> None:
         """Bring up to date the faults and stalls on which the deadlines of `extent_map` depend."""
-        history, servers = self.locator.history, set[int]()
-        for extent, item in zip(
-            extent_map.extent_group.numbers.tolist(), extent_map.locations, strict=True
-        ):
-            arrivals = (history.get_arrival_deadline(extent, server) for server in item.servers)
-            if history.get_involved_servers(extent, item) is None or max(arrivals) > -math.inf:
-                return await self.faults.refresh()
-            servers.update(item.servers)
-        return await self.faults.refresh(servers)
+        if extent_map.mark_extents(self.locator.arrivals.involves_other_servers).any():
+            return await self.faults.refresh()
+        return await self.faults.refresh(set(extent_map.group_by_server()))
+
+    def _has_shortage(self, extent: int, _: LocatedExtent) -> bool:
+        return self.locator.arrivals.get_shortage(extent) is not None
 
     def plan_sources(self, extent_map: ExtentMap, client_index: int | None = None) -> SourcePlan:
         """Read from the servers of `extent_map`, or back through the client `client_index`."""

@@ -16,16 +16,15 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from stamphunt.audit.heal_follower import HealFollower
 from stamphunt.audit.scheduler.checkpoints import AuditCheckpoints, FinalPlan, decode_record
 from stamphunt.audit.scheduler.client_files import ClientFileCheck
 from stamphunt.audit.scheduler.comparator import Comparator
 from stamphunt.audit.scheduler.environment import AuditEnvironment, Generation
 from stamphunt.audit.scheduler.file_gate import FileGate
-from stamphunt.audit.scheduler.late_heals import LateHealWatch
 from stamphunt.audit.scheduler.late_reads import judge_late_reads
 from stamphunt.audit.scheduler.part import Part, PartState
 from stamphunt.audit.scheduler.progress import BlockCounts, ProgressDeadline
-from stamphunt.audit.scheduler.redundancy import RedundancyWatch
 from stamphunt.audit.scheduler.routes import RoutePool
 from stamphunt.audit.scheduler.sweep import RETRY_SECONDS, SweepServices
 from stamphunt.audit.scheduler.unreadable import UnreadableBlockCheck
@@ -35,7 +34,6 @@ from stamphunt.targets.extents import EXTENTS_PER_QUERY
 from stamphunt.transport.method import RpcError
 
 _TICK_SECONDS = 1.0
-_LAST_QUERY_TIMEOUT_SECONDS = 5.0
 _MAX_TABLE_PARTS = 1024
 _EXTENT_PARTS_PER_WORKER = 2  # at the same time; each reads from many servers
 _PASSES_THAT_FOLLOW_MOVES = 3
@@ -50,8 +48,7 @@ class FinalAudit:
         self,
         environment: AuditEnvironment,
         comparator: Comparator,
-        late_heals: LateHealWatch,
-        redundancy: RedundancyWatch,
+        heals: HealFollower,
         is_durable: bool,
         probed_ranges: Ranges | None = None,
         previous: "FinalAudit | None" = None,
@@ -65,8 +62,7 @@ class FinalAudit:
         self._probed_ranges = probed_ranges
         self._environment = environment
         self._comparator = comparator
-        self._late_heals = late_heals
-        self._redundancy = redundancy
+        self._heals = heals
         self._faults = environment.faults
         self._spec = environment.context.spec
         self._checkpoints = AuditCheckpoints(environment.context.metadata if is_durable else None)
@@ -188,7 +184,7 @@ class FinalAudit:
     def _get_heal_wait_deadline(self) -> float:
         if self._unreadable.has_proven_loss:
             return -math.inf
-        return max(self._late_heals.get_wait_deadline(), self._redundancy.get_wait_deadline())
+        return self._heals.get_wait_deadline()
 
     def _note_scan_begin(self) -> None:
         if self.scan_begin_seconds is None:
@@ -367,14 +363,9 @@ class FinalAudit:
                 gate = self._create_gate(plan)
             has_worked, servers = await self._run_pass(services, plan, gate, pass_count)
             if self._unreadable.has_stopped_read_back:
-                # The run has failed, and the hung reads may block a mount's placement queries.
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(_LAST_QUERY_TIMEOUT_SECONDS):
-                        await self._wait_for_under_replications(services.generation)
                 self.is_complete = True
                 return
             has_worked |= not await client_files.run(gate)
-            await self._settle_under_replications(services.generation)
             self._step = "the machines to report their faults"
             await self._faults.refresh()
             fault_seconds = self._faults.health.get_last_fault_begin(servers or None)
@@ -382,23 +373,6 @@ class FinalAudit:
                 self._step, self.is_complete = "", True
                 return
         self._abort_reason = f"replicas were still being lost after {_MAX_PASSES} passes"
-
-    async def _wait_for_under_replications(self, generation: Generation) -> None:
-        """Return once each under-replicated extent has healed, or is judged at its deadline."""
-        history = self._environment.locator.history
-        while any(change.is_reported is None for change in history.under_replications.values()):
-            await asyncio.sleep(RETRY_SECONDS)
-            await self._settle_under_replications(generation)
-
-    async def _settle_under_replications(self, generation: Generation) -> None:
-        while True:
-            try:
-                return await self._redundancy.settle_under_replications(
-                    self.begin_seconds, generation.seconds
-                )
-            except RpcError as error:
-                self._step = f"the check of the under-replicated extents ({error})"
-                await asyncio.sleep(RETRY_SECONDS)
 
     async def _run_pass(
         self, services: SweepServices, plan: FinalPlan, gate: FileGate, pass_count: int

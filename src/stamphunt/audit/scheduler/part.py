@@ -126,7 +126,7 @@ class Part:
 
     def encode_checkpoint(self) -> bytes:
         """Leave out the extents without all copies, whose heal a restart would not notice."""
-        lacks_copies = self._environment.locator.history.lacks_copies
+        lacks_copies = self._environment.locator.arrivals.lacks_copies
         is_excluded = self._extent_map.mark_extents(lambda _, location: lacks_copies(location))
         return self._encode_record(is_excluded, is_for_restart=True)
 

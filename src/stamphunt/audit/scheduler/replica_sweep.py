@@ -69,6 +69,10 @@ class ReplicaSweep(Sweep):
         # reached a replica yet can still damage its neighbors there.
         window_end = self._environment.compute_window_end(None, self._services.generation.seconds)
         is_early = self._services.clears_early and self._faults.get_time() < window_end
+        comparator = self._services.comparator
+        if not await comparator.report_missing_copies(extent_map, self._services.generation):
+            await asyncio.sleep(RETRY_SECONDS)
+            return
         if not extent_map.locations[0].servers:
             scope = Scope(self.cursors.scope.ranges, extent_map.extent_group)
             blocks = await find_acknowledged_blocks(self._environment.judges, scope)
@@ -112,9 +116,8 @@ class ReplicaSweep(Sweep):
         await asyncio.sleep(RETRY_SECONDS)
 
     async def _handle_blocked_extents(self, extent_map: ExtentMap) -> None:
-        history, health = self._environment.locator.history, self._faults.health
-        extents = extent_map.extent_group.numbers.tolist()
-        involved = set(map(history.get_involved_servers, extents, extent_map.locations))
+        health, lacks_copies = self._faults.health, self._environment.locator.arrivals.lacks_copies
+        involved = {() if lacks_copies(item) else item.servers for item in extent_map.locations}
         self.problem = ", ".join(
             f"{event.node} has not come back from {event.action}"
             for event in health.get_open_events()

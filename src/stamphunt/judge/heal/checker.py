@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import Struct, field
+from msgspec import Struct, field, structs
 
 from stamphunt.judge.heal.copies import (
     BlockState,
@@ -25,10 +25,16 @@ from stamphunt.judge.heal.deadlines import (
 from stamphunt.judge.heal.fault_heals import FaultHeal, list_initial_faults
 from stamphunt.judge.heal.obligation import BlockObligation, HealResult
 from stamphunt.judge.heal.records import (
+    NEVER,
     NO_SERVER,
     BlockObservation,
     ObservationPeriod,
     ReplicaObservation,
+)
+from stamphunt.judge.heal.violations import (
+    ReplicaViolation,
+    ViolationTable,
+    compute_watch_duration,
 )
 from stamphunt.judge.results import UNFENCED_UNKNOWN
 from stamphunt.model.arrays import RecordArray
@@ -50,7 +56,7 @@ MAX_OBLIGATIONS = 1 << 17  # of blocks that have not matched. Further ones are U
 
 _HARMLESS_RESULTS = ObligationResult.MET, ObligationResult.SUPERSEDED
 _MAX_UNREAD_WRITES = 1 << 18
-_MAX_VIOLATIONS = 1 << 16  # that are remembered, so that each counts once
+_MAX_COUNTED_EXTENTS = 1 << 16  # that are remembered, so that a missing copy counts once
 
 
 class JudgedObservation(NamedTuple):
@@ -64,7 +70,7 @@ class PeriodChange(NamedTuple):
     log_position: int
 
 
-HealRecord = RecordArray | FaultUpdate | JudgedObservation | PeriodChange
+HealRecord = RecordArray | FaultUpdate | JudgedObservation | PeriodChange | ReplicaViolation
 
 
 class HealState(Struct):
@@ -81,7 +87,8 @@ class HealState(Struct):
     swept_at: int = 0
     accounts: Obligations = {}  # of the blocks
     heal_results: list[tuple[str, str, HealResult | None]] = []  # with a fault's ID and action
-    violations: dict[int, HealResult] = {}  # the latest one, by address
+    violations: ViolationTable = field(default_factory=ViolationTable)
+    counted_extents: dict[int, HealResult] = {}  # the last result of each in MISSING_COPIES
 
 
 class HealChecker:
@@ -107,6 +114,8 @@ class HealChecker:
             self._apply_faults(record)
         elif self.is_observing and isinstance(record, JudgedObservation):
             self._apply_observation(*record)
+        elif self.is_observing and isinstance(record, ReplicaViolation):
+            self._apply_audit_violation(record)
         elif self.is_observing and isinstance(record, np.ndarray):
             self.state.unread_writes += record.tobytes()
         results, self._results = self._results, []
@@ -118,6 +127,10 @@ class HealChecker:
 
     def get_unread_writes(self) -> RecordArray:
         return np.frombuffer(bytes(self.state.unread_writes), WRITE_DTYPE)
+
+    def list_healing_servers(self) -> list[int]:
+        """Return those with a fault whose heal is not decided."""
+        return list(self._heals_by_server)
 
     def _apply_period(self, period: ObservationPeriod, log_position: int) -> None:
         state, current = self.state, self.state.period
@@ -145,6 +158,7 @@ class HealChecker:
             is_expired[:-_MAX_UNREAD_WRITES] = True
             self._count_unread_writes(writes[is_expired])
             state.unread_writes = bytearray(writes[~is_expired].tobytes())
+            self._expire_watches(now - compute_watch_duration(self.window))
             self._decide_heals(state.faults.table.watermark.time)
             state.faults.remove_expired(state.faults.get_watermark(None), self.window)
 
@@ -224,11 +238,13 @@ class HealChecker:
         history = history._replace(changed_position=changed)
         is_short = lacks_copy(found, history, period.replica_count)
         is_match = has_equal_legal_copies(found, history) and not is_short
+        if found.address in state.violations.watched:
+            self._follow_violation(read, found, history, is_match)
         block = previous = state.open_blocks.get(found.address)
         if (previous and read.begin < previous.read_at) or (is_match and not previous):
             return
         if previous and is_match:
-            previous.record_location(found, position)
+            previous.record_location(found, position, is_recent=False)
             is_overwritten = changed > previous.changed_position
             previous.is_unfenced |= bool(history.flags & UNFENCED_UNKNOWN) and not is_overwritten
             self._close_block(
@@ -248,30 +264,71 @@ class HealChecker:
         if not previous:
             block.opened_at, block.is_write = read.begin, False
         is_unchanged = block.location == found.location and not found.may_move_unseen
-        is_continuous = is_unchanged or read.begin - block.read_at <= self.window // 2
+        is_recent = read.begin - block.read_at <= self.window // 2
         block.read_at, block.is_unfenced = read.begin, bool(history.flags)
-        if not block.record_location(found, position):
+        if not block.record_location(found, position, is_recent):
             return
-        block.record_shortage(is_short, position, is_continuous)
+        block.record_shortage(is_short, position, is_unchanged or is_recent)
         block.record_copies(found, history, wrong, position)
         wrong_servers = [copy.server for copy in wrong] + [NO_SERVER] * is_short
         if any(self._is_reported(block, key, block.suspects[key].content) for key in wrong_servers):
             del state.open_blocks[found.address]
         else:
-            block.record_wrong_reads(found, read, wrong_servers, state.faults, self.window)
+            arguments = found, history, read, position, wrong_servers, state.faults, self.window
+            block.record_wrong_reads(*arguments)
 
     def _is_reported(self, block: BlockObligation, server: int, content: int) -> bool:
-        """A later fault, or a write that can cause `content` anew, makes it a new violation."""
-        violation = self.state.violations.get(block.address)
-        if not (violation and (proof := violation.proof)):
+        """A heal, a later fault, or a write that can cause `content` anew, ends a violation."""
+        violation = self.state.violations.by_address.get(block.address)
+        if violation is None or violation.heal_duration is not None:
             return False
+        position = violation.position
         is_rewritten = (
-            content <= ZEROS and server != NO_SERVER and block.changed_position > proof.end
+            content <= ZEROS and server != NO_SERVER and block.changed_position > position
         )
-        has_fault = self.state.faults.has_fault_between(block.servers, proof.end, block.read_at)
-        return (proof.server, proof.content) == (server, content) and not (
-            is_rewritten or has_fault
-        )
+        has_fault = self.state.faults.has_fault_between(block.servers, position, block.read_at)
+        return violation.has_copy(server, content) and not (is_rewritten or has_fault)
+
+    def _apply_audit_violation(self, violation: ReplicaViolation) -> None:
+        """It counts in no account, because no sample has chosen its block."""
+        state, address = self.state, violation.found.address
+        assert state.period is not None
+        if not (
+            state.failure or address in state.violations.watched or address in state.open_blocks
+        ):
+            since = max(violation.since, state.period.created_at.time)
+            state.violations.add_violation(structs.replace(violation, since=since))
+
+    def _follow_violation(
+        self, read: ReplicaObservation, found: BlockObservation, history: BlockState, is_match: bool
+    ) -> None:
+        """A write, or the recovery from another fault, can repair a copy that would never heal."""
+        faults, violation = self.state.faults, self.state.violations.by_address[found.address]
+        is_written = history.flags or history.changed_position > violation.position
+        if violation.lacks_copy:
+            assert self.state.period is not None
+            is_written, is_match = (
+                False,
+                len(found.location.servers) >= self.state.period.replica_count,
+            )
+        if faults.has_fault_between(violation.servers, violation.position, read.end.time):
+            self.state.violations.end_watch(found.address)
+        elif is_written or (is_match and read.begin > violation.position):
+            scope = None if violation.lacks_copy else violation.servers
+            duration = faults.compute_heal_duration(violation.since, scope, read.end.time)
+            self.state.violations.end_watch(found.address, None if is_written else duration)
+            for heal in filter(None, map(self.state.fault_heals.get, violation.fault_ids)):
+                heal.unhealed_count -= 1
+                if not is_written:
+                    heal.has_late_heal = True
+                    heal.record_duration(duration)
+
+    def _expire_watches(self, oldest_position: int) -> None:
+        violations = self.state.violations
+        while (address := next(iter(violations.watched), None)) is not None:
+            if violations.by_address[address].position >= oldest_position:
+                break
+            violations.end_watch(address)
 
     def _close_block(self, block: BlockObligation, time: int, is_overwritten: bool) -> None:
         del self.state.open_blocks[block.address]
@@ -292,13 +349,11 @@ class HealChecker:
         state = self.state
         if (result := block.decide_result(state.faults, self.window, is_final)) is None:
             return False
-        if (proof := result.proof) and not state.failure:
-            if self._is_reported(block, proof.server, proof.content):
-                return True
-            state.violations[block.address] = result
-            if len(state.violations) > _MAX_VIOLATIONS:
-                del state.violations[next(iter(state.violations))]
-        self._record_result(block, result)
+        proof = None if state.failure else result.proof
+        if not (proof and self._is_reported(block, proof.server, proof.content)):
+            fault_ids = self._record_result(block, result)
+            if proof:
+                state.violations.add_violation(structs.replace(proof.evidence, fault_ids=fault_ids))
         return True
 
     def _abandon_block(self, block: BlockObligation, reason: UnobservedReason, time: int) -> None:
@@ -307,16 +362,32 @@ class HealChecker:
             block, HealResult(block.account, block.address, unobserved, reason, time)
         )
 
-    def _record_result(self, block: BlockObligation, result: HealResult) -> None:
+    def _record_result(self, block: BlockObligation, result: HealResult) -> tuple[str, ...]:
+        """Return the IDs of the faults whose heals `result` violates."""
         if failure := self.state.failure:
             unobserved = ObligationResult.UNOBSERVED
             result = HealResult(result.account, result.subject, unobserved, failure, result.time)
         self._results.append(result)
+        if result.account == AccountName.MISSING_COPIES:
+            self._count_missing_copy(block, result)
         # Stored blocks that are right would dilute the account of the writes.
-        if block.is_write or block.has_lacked_copy or result.result not in _HARMLESS_RESULTS:
+        elif block.is_write or result.result not in _HARMLESS_RESULTS:
             self._add_count(result.account, result.result, 1, result.reason)
-        for heal in self._list_heals(block):
-            heal.record_block(self.state.faults, block, result)
+        faults, heals = self.state.faults, self._list_heals(block)
+        return tuple(heal.fault.id for heal in heals if heal.record_block(faults, block, result))
+
+    def _count_missing_copy(self, block: BlockObligation, result: HealResult) -> None:
+        """The blocks of one extent share an obligation, so each distinct result counts once."""
+        counted = self.state.counted_extents
+        last = counted.pop(block.extent, None)
+        is_same = last and (block.start <= last.time or last.result == ObligationResult.VIOLATED)
+        if last and is_same and result.result in (last.result, ObligationResult.SUPERSEDED):
+            counted[block.extent] = last
+            return
+        counted[block.extent] = structs.replace(result, proof=None)
+        if len(counted) > _MAX_COUNTED_EXTENTS:
+            del counted[next(iter(counted))]
+        self._add_count(result.account, result.result, 1, result.reason)
 
     def _count_unread_writes(self, writes: RecordArray) -> None:
         """Their servers are not known, so they count against every fault."""
@@ -355,8 +426,12 @@ class HealChecker:
 
     def _list_heals(self, block: BlockObligation) -> list[FaultHeal]:
         servers = block.servers or self._heals_by_server
-        heals = (heal for server in servers for heal in self._heals_by_server.get(server, ()))
-        return [heal for heal in heals if heal.concerns_block(block)]
+        heals = {
+            heal.fault.id: heal
+            for server in servers
+            for heal in self._heals_by_server.get(server, ())
+        }
+        return [heal for heal in heals.values() if heal.concerns_block(block)]
 
     def _decide_heals(self, now: int) -> None:
         """A fault is decided a window after its deadline, unless one of its blocks is undecided."""
@@ -370,6 +445,8 @@ class HealChecker:
         if decidable:
             for block in (*state.open_blocks.values(), *state.closed_blocks):
                 decidable.difference_update(heal.fault.id for heal in self._list_heals(block))
+            for address in state.violations.watched:
+                decidable.difference_update(state.violations.by_address[address].fault_ids)
             self._close_heals([key for key in state.fault_heals if key in decidable])
 
     def _close_heals(self, keys: list[str]) -> None:
@@ -398,4 +475,5 @@ class HealChecker:
         writes = self.get_unread_writes()
         self._count_unread_writes(writes[writes["position"] < now - self.window])
         state.open_blocks, state.unread_writes = {}, bytearray()
+        self._expire_watches(NEVER)
         self._close_heals(list(state.fault_heals))

@@ -1,6 +1,7 @@
 """Feeds the heal rule with the ordered records of one judge."""
 
 import logging
+import secrets
 import time
 
 import numpy as np
@@ -17,6 +18,7 @@ from stamphunt.judge.heal.checker import (
 )
 from stamphunt.judge.heal.copies import BlockState
 from stamphunt.judge.heal.records import ObservationPeriod, ReplicaObservation
+from stamphunt.judge.heal.violations import ReplicaViolation
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.ordering.ordered_judge import OrderedJudge
 from stamphunt.judge.ordering.sorting import OrderedRecords
@@ -53,6 +55,7 @@ class HealConsumer:
         self.checker = HealChecker(
             msgpack.decode(zstandard.decompress(checkpoint), type=HealState) if checkpoint else None
         )
+        self.instance_id = secrets.token_hex(8)  # another one may number its results differently
         self.work_seconds = 0.0  # on observations, until the observer resets it
         ordered.record_consumers.append(self._consume_records)
         ordered.message_consumers.append(self._consume_message)
@@ -97,6 +100,9 @@ class HealConsumer:
                 states = list_block_states(self._ordered.judge, addresses)
                 self._apply_record(JudgedObservation(read, states, message.position))
                 self.work_seconds += time.monotonic() - started_at
+            case MessageType.AUDIT_VIOLATIONS:
+                for violation in message.decode_value(list[ReplicaViolation]):
+                    self._apply_record(violation)
         return []
 
     def _apply_record(self, record: HealRecord) -> None:
@@ -109,7 +115,7 @@ class HealConsumer:
             logger.exception("the heal rule has failed")
             state.failure = UnobservedReason.CHECKER_ERROR
             return
-        if len(state.violations) <= _MAX_LOGGED_VIOLATIONS:
+        if state.violations.next_sequence <= _MAX_LOGGED_VIOLATIONS:
             for result in results:
                 if result.result == ObligationResult.VIOLATED:
-                    logger.info("heal rule: %s", result)
+                    logger.info("heal rule: %s of %s is violated", result.account, result.subject)

@@ -46,7 +46,7 @@ def list_wrong_copies(block: BlockObservation, state: BlockState) -> list[WrongC
     if illegal := [copy for copy in read if copy[1] not in state.stamps]:
         is_empty = all(content in (ZEROS, MISSING) for content in block.contents)
         is_busy = state.flags & WRITE_OPEN if is_empty else state.flags  # no copy is a source
-        classified = (_classify_copy(*copy) for copy in illegal)
+        classified = (classify_copy(*copy) for copy in illegal)
         return [copy for copy in classified if copy.outlasts_writes or not is_busy]
     contents = [content for _, content in read]
     return [
@@ -56,7 +56,7 @@ def list_wrong_copies(block: BlockObservation, state: BlockState) -> list[WrongC
     ]
 
 
-def _classify_copy(server: int, content: int) -> WrongCopy:
+def classify_copy(server: int, content: int) -> WrongCopy:
     defect = get_defect(content) if content < 0 else None
     if defect in (Defect.TORN, Defect.CORRUPT):
         return WrongCopy(server, _ANY_MIX, False)

@@ -113,6 +113,12 @@ class FaultHistory(Struct, dict=True):
                 end, is_stalled = max((end, is_stalled), extended)
         return Deadline(end - self._convert_time(now, bound), is_stalled)
 
+    def compute_heal_duration(self, start: int, servers: ServerScope, now: int) -> int:
+        """Return the time until `now` from `start`, or from a later end of a fault of `servers`."""
+        ends = (end for _, end, _ in self._list_fault_times(Bound.LATEST, servers) if end <= now)
+        origin = max([min(start, now), *ends])
+        return self._convert_time(now, Bound.LATEST) - self._convert_time(origin, Bound.LATEST)
+
     def get_watermark(self, servers: ServerScope) -> int:
         """Return that of `table`, whose cost grows with the open faults."""
         if servers not in self._watermarks:

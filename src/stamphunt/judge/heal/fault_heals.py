@@ -21,12 +21,19 @@ _RANKS = (
     ObligationResult.UNOBSERVED,
     ObligationResult.VIOLATED,
 )
+_TIMED_RESULTS = ObligationResult.MET, ObligationResult.VIOLATED
 
 
 def select_worse(first: HealResult | None, second: HealResult | None) -> HealResult | None:
     """None is the result of a shard that has no data on the server."""
-    results = filter(None, (first, second))
-    return max(results, key=lambda item: (_RANKS.index(item.result), item.reason), default=None)
+    if first is None or second is None:
+        return first or second
+    durations = [item.heal_duration for item in (first, second) if item.heal_duration is not None]
+    return structs.replace(
+        max(first, second, key=lambda item: (_RANKS.index(item.result), item.reason)),
+        heal_duration=max(durations, default=None),
+        is_unhealed=first.is_unhealed or second.is_unhealed,
+    )
 
 
 def list_initial_faults(faults: FaultHistory, period: ObservationPeriod) -> list[FaultInterval]:
@@ -50,6 +57,9 @@ class FaultHeal(Struct, array_like=True):
     healed_count: int = 0  # blocks that were right after its end
     sampled_at: int | None = None  # the end of the first read of its sample
     has_data: bool = False  # a block of that sample matched
+    heal_duration: int | None = None  # as in HealResult
+    unhealed_count: int = 0  # violated blocks that are neither healed nor overwritten
+    has_late_heal: bool = False
 
     @property
     def servers(self) -> tuple[int, ...]:
@@ -84,19 +94,34 @@ class FaultHeal(Struct, array_like=True):
         if self.has_ended_by(begin) and self.sampled_at is None:
             self.sampled_at, self.has_data = end, match_count > 0
 
-    def record_block(self, faults: FaultHistory, block: BlockObligation, of: HealResult) -> None:
-        """`of` is the result of `block`. A later fault of its servers answers for it alone."""
+    def record_block(self, faults: FaultHistory, block: BlockObligation, of: HealResult) -> bool:
+        """`of` is the result of `block`. Return whether it violates this heal."""
+        if (result := self._convert_result(faults, block, of)) is None:
+            return False
+        self.record_result(result, of.reason)
+        is_violated = result == ObligationResult.VIOLATED
+        if is_violated or (of.result == ObligationResult.MET and block.was_pending):
+            self.record_duration(faults.compute_heal_duration(block.start, block.servers, of.time))
+        self.unhealed_count += is_violated
+        return is_violated
+
+    def record_duration(self, duration: int) -> None:
+        self.heal_duration = max(duration, self.heal_duration or 0)
+
+    def _convert_result(
+        self, faults: FaultHistory, block: BlockObligation, of: HealResult
+    ) -> ObligationResult | None:
+        """A later fault of the servers of `block` answers for it alone."""
         result, end = of.result, self.fault.end
         if result == ObligationResult.SUPERSEDED or (
             result == ObligationResult.MET and not self.has_ended_by(of.time)
         ):
-            return
+            return None
         self.healed_count += result == ObligationResult.MET
         if end is None:
-            self.record_result(result, of.reason)
-            return
+            return result
         if faults.has_fault_between(block.servers, end.earliest.time, block.opened_at):
-            return
+            return None
         window = convert_seconds(self.fault.heal_window_seconds)
         limit = end.earliest.time + window + compute_resolution(window)
         reads = [block.right_reads.get(server, (NEVER, 0)) for server in self.servers]
@@ -113,7 +138,7 @@ class FaultHeal(Struct, array_like=True):
             result = ObligationResult.MET
         elif has_later_fault:
             result = ObligationResult.MET if was_right else ObligationResult.SUPERSEDED
-        self.record_result(result, of.reason)
+        return result
 
     def record_result(self, result: ObligationResult, reason: UnobservedReason) -> None:
         self.worst = select_worse(
@@ -135,4 +160,10 @@ class FaultHeal(Struct, array_like=True):
                 result = ObligationResult.MET if self.has_data else None
         if result:
             self.record_result(result, reason)
-        return self.worst
+        if self.worst is None or self.worst.result not in _TIMED_RESULTS:
+            return self.worst
+        is_violated = self.worst.result == ObligationResult.VIOLATED
+        is_unhealed = is_violated and (self.unhealed_count > 0 or not self.has_late_heal)
+        return structs.replace(
+            self.worst, heal_duration=self.heal_duration, is_unhealed=is_unhealed
+        )

@@ -15,14 +15,16 @@ from stamphunt.judge.heal.deadlines import (
     compute_resolution,
 )
 from stamphunt.judge.heal.records import NO_SERVER, BlockObservation, ReplicaObservation
+from stamphunt.judge.heal.violations import ReplicaViolation
 from stamphunt.model.content import MISSING, ZEROS
 from stamphunt.model.extent_state import ExtentState
 from stamphunt.model.obligations import AccountName, ObligationResult, UnobservedReason
 from stamphunt.model.placement import LocatedExtent
 
 # Without a version, two reads can both fall into brief moves away and back.
-UNVERSIONED_READ_COUNT = 8
+UNVERSIONED_READ_COUNT = 32
 
+_MIN_READ_SPACING = NANOSECONDS_PER_SECOND // 20  # closer reads can fall into one move
 _LOCATION_AGE = 2 * NANOSECONDS_PER_SECOND  # a younger one is blamed for an unobserved result
 _MAX_WRONG_READS = (
     8  # of one obligation that wait for the fault watermark: the oldest, and the last
@@ -34,15 +36,21 @@ class Suspect(Struct, array_like=True, gc=False):
 
     content: int
     since: int  # its heal window begins no later than this
-    read_at: int  # the begin of the last read that found it
+    read_at: int  # the begin of the last read that counted
     read_count: int = 1
+
+    @property
+    def is_invalid(self) -> bool:
+        return self.content < 0 and self.content != MISSING
 
     def add_read(self, begin: int) -> "Suspect":
         """The log may have one read several times."""
-        return Suspect(self.content, self.since, begin, self.read_count + (begin > self.read_at))
+        if begin <= self.read_at + _MIN_READ_SPACING * (self.read_count > 1):
+            return self
+        return Suspect(self.content, self.since, begin, self.read_count + 1)
 
 
-class SuspectRead(Struct, array_like=True, gc=False):
+class SuspectRead(Struct, array_like=True):
     """A read that may have begun after the deadline of a suspect."""
 
     server: int
@@ -52,6 +60,7 @@ class SuspectRead(Struct, array_like=True, gc=False):
     end: int
     is_repeated: bool
     is_located: bool  # a later query has returned the same location
+    evidence: ReplicaViolation
     is_overdue: bool = False  # all faults before it are known, and it began after the deadline
 
 
@@ -62,6 +71,8 @@ class HealResult(Struct, frozen=True, array_like=True):
     reason: UnobservedReason = UnobservedReason.NOT_READ  # only for UNOBSERVED
     time: int = 0  # of the deciding read or write
     proof: SuspectRead | None = None  # only for a VIOLATED block
+    heal_duration: int | None = None  # of a fault: the longest of its blocks, if one needed a heal
+    is_unhealed: bool = False  # then `heal_duration` is a lower bound
 
 
 class BlockObligation(Struct, array_like=True):
@@ -84,10 +95,22 @@ class BlockObligation(Struct, array_like=True):
     reason: UnobservedReason = UnobservedReason.NOT_READ  # if it ends up UNOBSERVED
     closed_at: int | None = None  # the end of the read that matched, or the next write
     is_overwritten: bool = False
+    extent: int = 0
 
     @property
     def account(self) -> AccountName:
         return AccountName.MISSING_COPIES if self.has_lacked_copy else AccountName.SAMPLED_WRITES
+
+    @property
+    def was_pending(self) -> bool:
+        """Whether a read has found a copy wrong, absent or unreadable."""
+        return self.read_at > 0
+
+    def list_pending_servers(self) -> list[int]:
+        """Return those whose copy the last read did not find right, and NO_SERVER if one lacks."""
+        servers = self.location.servers if self.location else ()
+        pending = [server for server in servers if server not in self.right_reads]
+        return pending + [NO_SERVER] * (NO_SERVER in self.suspects)
 
     def create_successor(self, start: int, changed_position: int) -> "BlockObligation":
         """Return the obligation of the next write, which postpones no suspect's deadline."""
@@ -101,11 +124,15 @@ class BlockObligation(Struct, array_like=True):
             located_at=self.located_at,
             read_at=self.read_at,
             suspects=self.suspects,
+            extent=self.extent,
         )
 
-    def record_location(self, block: BlockObservation, position: int) -> bool:
-        """Return whether the copies were read where the store says they are."""
-        after = block.location_after
+    def record_location(self, block: BlockObservation, position: int, is_recent: bool) -> bool:
+        """Return whether the copies were read where the store says they are.
+
+        `is_recent` says that the previous read was less than half of a heal window ago.
+        """
+        after, self.extent = block.location_after, block.extent
         is_moved = after is not None and after != block.location
         location = after or block.location
         servers = {*self.servers, *block.location.servers, *location.servers, block.former_server}
@@ -117,8 +144,13 @@ class BlockObligation(Struct, array_like=True):
             self.located_at = position if is_moved or self.location else block.located_at
             if self.location and self.reason != UnobservedReason.FAULT_ON_OTHER_SERVER:
                 self.reason = UnobservedReason.MOVED
+            stayed = _list_stayed_servers(self.location, location) if is_recent else set()
             self.location = location
-            self.suspects = {key: item for key, item in self.suspects.items() if key == NO_SERVER}
+            self.suspects = {
+                key: item
+                for key, item in self.suspects.items()
+                if key == NO_SERVER or (key in stayed and item.content > ZEROS)
+            }
             self.wrong_reads = [read for read in self.wrong_reads if read.is_located]
         elif after is not None and after.version:  # the version covers an outage of the queries
             for read in self.wrong_reads:
@@ -162,7 +194,9 @@ class BlockObligation(Struct, array_like=True):
     def record_wrong_reads(
         self,
         block: BlockObservation,
+        state: BlockState,
         read: ReplicaObservation,
+        position: int,
         servers: list[int],
         faults: FaultHistory,
         window: int,
@@ -172,12 +206,16 @@ class BlockObligation(Struct, array_like=True):
             servers, key=lambda item: (item == NO_SERVER, self.suspects[item].since)
         ):
             suspect = self.suspects[server]
+            if read.begin < suspect.since + window:
+                continue
             may_be_move = block.may_move_unseen and suspect.content <= ZEROS
             is_repeated = suspect.read_count >= (UNVERSIONED_READ_COUNT if may_be_move else 2)
             times = suspect.since, read.begin, read.end.time
             is_located = block.location_after is not None
-            item = SuspectRead(server, suspect.content, *times, is_repeated, is_located)
-            if read.begin >= suspect.since + window and self._is_overdue(item, faults, window):
+            wrong = self._select_proven_servers(server, servers)
+            evidence = ReplicaViolation(block, state, wrong, self.servers, suspect.since, position)
+            item = SuspectRead(server, suspect.content, *times, is_repeated, is_located, evidence)
+            if self._is_overdue(item, faults, window):
                 self.wrong_reads[_MAX_WRONG_READS - 1 :] = [item]
                 if is_repeated:
                     return
@@ -224,6 +262,18 @@ class BlockObligation(Struct, array_like=True):
             self.reason = UnobservedReason.OVERWRITTEN
         return self._create_result(ObligationResult.UNOBSERVED, now)
 
+    def _select_proven_servers(self, server: int, servers: list[int]) -> tuple[int, ...]:
+        """Return those of `servers` whose copies are wrong if that of `server` is."""
+        if server == NO_SERVER:
+            return (server,)
+        proven = self.suspects[server]
+        return tuple(
+            key
+            for key in servers
+            if key != NO_SERVER and (item := self.suspects[key]).since <= proven.since
+            if item.content == proven.content or item.read_count >= proven.read_count
+        )
+
     def _find_proof(self, faults: FaultHistory, window: int) -> SuspectRead | None:
         """Consume the wrong reads whose faults are all known."""
         remaining: list[SuspectRead] = []
@@ -263,3 +313,10 @@ class BlockObligation(Struct, array_like=True):
         is_content = proof is not None and proof.server != NO_SERVER
         account = AccountName.SAMPLED_WRITES if is_content else self.account
         return HealResult(account, self.address, result, self.reason, time, proof)
+
+
+def _list_stayed_servers(old: LocatedExtent | None, new: LocatedExtent) -> set[int]:
+    """Return the servers of both locations, if the move of a peer explains the change."""
+    if old is None or old.key != new.key or old.servers == new.servers:
+        return set()
+    return {*old.servers} & {*new.servers}

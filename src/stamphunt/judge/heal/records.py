@@ -36,6 +36,8 @@ class BlockObservation(Struct, frozen=True, array_like=True, gc=False):
     may_move_unseen: bool = False  # the store moves data, and `location` has no version
     acknowledged_at: int = NEVER  # of its last write; the order dates a late outcome too late
     former_server: int = NO_SERVER  # a server that had a fault while it held a copy
+    extent: int = 0  # its number in the placement
+    invalid_bytes: dict[int, bytes] = {}  # by server; only of some blocks that are due
 
     def list_read_servers(self) -> list[int]:
         copies = zip(self.location.servers, self.contents, strict=True)

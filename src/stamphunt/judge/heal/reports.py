@@ -4,10 +4,11 @@ from collections import Counter
 
 from msgspec import Struct
 
+from stamphunt.clock.machine import NANOSECONDS_PER_SECOND
 from stamphunt.judge.heal.checker import HealChecker
 from stamphunt.judge.heal.fault_heals import select_worse
-from stamphunt.judge.heal.holds import list_held_blocks
 from stamphunt.judge.heal.obligation import HealResult
+from stamphunt.model.heal_times import HealHistogram
 from stamphunt.model.obligations import (
     AccountName,
     HealsByAction,
@@ -29,7 +30,6 @@ class HealReport(Struct, frozen=True):
     heal_results: list[tuple[str, str, HealResult | None]] = []  # from the requested index on
     open_fault_ids: list[str] = []
     open_block_count: int = 0
-    held_addresses: list[int] = []
     is_settled: bool = True  # no result is expected from a further read or fault update
 
 
@@ -39,7 +39,7 @@ GET_HEAL_REPORT: Method[tuple[int, int, int], HealReport] = Method(
 )
 
 
-def build_report(checker: HealChecker, first_index: int = 0, hold_limit: int = 0) -> HealReport:
+def build_report(checker: HealChecker, first_index: int = 0) -> HealReport:
     state = checker.state
     if state.period is None:
         return HealReport()
@@ -58,7 +58,6 @@ def build_report(checker: HealChecker, first_index: int = 0, hold_limit: int = 0
         state.heal_results[first_index:],
         list(state.fault_heals),
         count + len(state.open_blocks),
-        [] if has_failed else list_held_blocks(state, hold_limit),
         is_settled or has_failed,
     )
 
@@ -73,6 +72,7 @@ class HealTotals:
         self._shard_counts: Counter[str] = Counter()
         self.reports = [HealReport() for _ in range(shard_count)]
         self.next_indexes = [0] * shard_count
+        self.heal_histogram = HealHistogram()
 
     def add_report(self, shard: int, report: HealReport) -> None:
         """`report` begins at `next_indexes[shard]`."""
@@ -88,6 +88,9 @@ class HealTotals:
                 if worst := self._partial.pop(key):
                     heals = self.heals_by_action.get(action, _EMPTY)
                     self.heals_by_action[action] = heals + _count_result(worst)
+                if worst and worst.heal_duration is not None:
+                    seconds = worst.heal_duration / NANOSECONDS_PER_SECOND
+                    self.heal_histogram.add_time(seconds, worst.is_unhealed)
 
     def compute_accounts(self, is_final: bool) -> Obligations:
         """With `is_final`, what a shard has not decided is UNOBSERVED."""

@@ -1,0 +1,72 @@
+"""Reports an extent that lacks a copy once, whichever of its blocks proves that."""
+
+import numpy as np
+from msgspec import structs
+
+from stamphunt.audit.evidence.reporter import Reporter
+from stamphunt.audit.locator import Locator
+from stamphunt.audit.scheduler.acknowledged import AcknowledgedBlock, find_acknowledged_blocks
+from stamphunt.audit.scope import Geometry, Ranges, Scope
+from stamphunt.audit.worker.judges import Judges
+from stamphunt.judge.heal.violations import ReplicaViolation
+from stamphunt.model.findings import Finding, FindingKind
+from stamphunt.model.layout import split_address
+from stamphunt.model.run import RunSpec
+
+
+class MissingCopyReporter:
+    def __init__(self, spec: RunSpec, judges: Judges, locator: Locator, reporter: Reporter) -> None:
+        self._spec = spec
+        self._judges = judges
+        self._locator = locator
+        self._reporter = reporter
+        self._findings: dict[int, Finding] = {}  # by extent, until its late heal
+
+    async def report_shortages(self, violations: list[ReplicaViolation]) -> None:
+        """A finding names its extent's first acknowledged block, so repetitions are equal."""
+        by_extent = {item.found.extent: item for item in violations}
+        if not (extents := sorted(by_extent.keys() - self._findings.keys())):
+            return
+        layout, geometry = self._spec.layout, await self._locator.get_geometry()
+        known = np.array([extent for extent in extents if extent < geometry.period], np.int64)
+        scope = Scope(
+            Ranges.from_files(layout, layout.file_blocks), geometry.create_extent_group(known)
+        )
+        blocks, findings = await find_acknowledged_blocks(self._judges, scope), {}
+        for extent in extents:
+            violation = by_extent[extent]
+            own_block = AcknowledgedBlock(violation.found.address, violation.state.stamps)
+            block = blocks.get(extent, own_block)
+            findings[extent] = self._create_finding(geometry, violation, block)
+        await self._reporter.report_under_replication(list(findings.values()))
+        self._findings |= findings
+
+    async def report_late_heals(self, seconds_by_extent: dict[int, float]) -> None:
+        findings = [
+            structs.replace(
+                finding,
+                kind=FindingKind.LATE_HEAL,
+                heal_seconds=round(seconds, 3),
+                summary=f"{finding.summary} It had all copies after {seconds:.1f} s.",
+            )
+            for extent, seconds in seconds_by_extent.items()
+            if (finding := self._findings.get(extent))
+        ]
+        await self._reporter.report_findings(findings)
+        for extent in seconds_by_extent:
+            self._findings.pop(extent, None)
+
+    def _create_finding(
+        self, geometry: Geometry, violation: ReplicaViolation, block: AcknowledgedBlock
+    ) -> Finding:
+        layout, servers = self._spec.layout, violation.found.location.servers
+        first = split_address(block.address)[1] // geometry.extent_blocks * geometry.extent_blocks
+        last = min(first + geometry.extent_blocks, layout.file_blocks) - 1
+        copies = f"only {len(servers)} of {self._spec.contract.replica_count} copies"
+        summary = (
+            f"After the heal window, the store lists {copies if servers else 'no valid copy'} of "
+            f"the extent with the blocks {first:,} to {last:,}, which holds acknowledged data."
+        )
+        return self._reporter.create_under_replication_finding(
+            block.address, block.stamps, servers, violation.servers, summary
+        )

@@ -1,1 +1,0 @@
-"""The recheck queue: verifies blocks soon after each write. See docs/internals/audit.md."""
