@@ -10,8 +10,10 @@ import numpy as np
 from msgspec import msgpack
 
 from stamphunt.audit.observer.schedule import ReadSchedule
+from stamphunt.judge.heal.backlog import compute_backlog
 from stamphunt.judge.heal.checker import WRITE_DTYPE, HealChecker, JudgedObservation, PeriodChange
 from stamphunt.judge.heal.copies import BlockState
+from stamphunt.judge.heal.holds import HoldPolicy
 from stamphunt.judge.heal.records import (
     BlockObservation,
     MatchSummary,
@@ -92,7 +94,9 @@ class ShardModel:
         self.log_bytes += 2 * len(msgpack.encode(read))
         states = [BlockState([NEW], self._blocks[item.address][1] - 1) for item in blocks]
         self.checker.apply_record(JudgedObservation(read, states, now + 2))
-        build_report(self.checker, len(self.checker.state.heal_results), 6)
+        build_report(self.checker, len(self.checker.state.heal_results))
+        HoldPolicy(6).list_held_blocks(self.checker.state)
+        compute_backlog(self.checker)
 
     def _read_block(self, watch, now):
         location, _, missed = self._blocks[watch.address]

@@ -36,6 +36,7 @@ from stamphunt.audit.auditor import Auditor
 from stamphunt.audit.evidence.investigator import Investigator
 from stamphunt.audit.scope import Ranges
 from stamphunt.audit.warmup import load_kernels
+from stamphunt.coordinator.heal_accounts import HealAccounts
 from stamphunt.findings.collector import FindingCollector
 from stamphunt.journal.settings import Settings
 from stamphunt.judge.protocol import EXPORT_CHECKPOINT
@@ -223,7 +224,9 @@ async def measure_rechecks(run):
     await run.cluster.history.wait_for_judges()
     idle_share, idle_lag = await measure_load(run, 5)
     async with run.start_auditor() as (auditor, ledger):
-        rechecks = asyncio.create_task(auditor.run_rechecks())
+        cluster = run.cluster
+        await HealAccounts(cluster.context, cluster.journal, cluster.history).begin_period()
+        rechecks = asyncio.create_task(auditor.follow_heals())
         await measure_load(run, HEAL_WINDOW_SECONDS)
         audited_bytes = sum(auditor.get_progress().audited_bytes_by_server.values())
         share, lag = await measure_load(run, MEASURED_SECONDS)

@@ -8,14 +8,14 @@ import time
 from types import SimpleNamespace
 
 import numpy as np
+from stamphunt.audit.recheck.protocol import RUN_PASS, OverdueOffer, PassReply
+from stamphunt.audit.recheck.subjects import Backlog
 
 from stamphunt.agent import agent
 from stamphunt.agent.metadata_monitor import MetadataMonitor
 from stamphunt.agent.protocol import CpuUsage
 from stamphunt.agent.stall_monitor import StallMonitor
 from stamphunt.audit.files.worker import READ_SCRIPTS, ScriptPage
-from stamphunt.audit.recheck.protocol import RUN_PASS, OverdueOffer, PassReply
-from stamphunt.audit.recheck.subjects import Backlog
 from stamphunt.audit.scope import NO_ADDRESSES
 from stamphunt.faults import protocol as faults
 from stamphunt.judge import protocol as judge

@@ -8,7 +8,7 @@ from functools import partial
 import numpy as np
 import uvloop
 
-from stamphunt.audit.protocol import INSPECT_FILES, READ_CACHED
+from stamphunt.audit.protocol import INSPECT_FILES, READ_CACHED, CachedContents
 from stamphunt.audit.scanner.scan import ScanService
 from stamphunt.audit.scope import NO_ADDRESSES
 from stamphunt.model.arrays import expand_ranges
@@ -92,7 +92,7 @@ class SimulatedStore:
         for set_index in set(set_indexes.tolist()):
             (addresses, contents), mask = self.get_blocks(set_index), set_indexes == set_index
             found[mask] = contents.take(addresses.searchsorted(requested[mask]), mode="clip")
-        return found
+        return CachedContents(found)
 
     async def _read_scope(self, name, scan):
         scope = scan.request.scope

@@ -51,7 +51,7 @@ from stamphunt.stamp.kernels import fill_range
 from stamphunt.targets.control import serve_target_control
 from stamphunt.targets.directory import DirectoryReplicaReader
 from stamphunt.targets.protocol import BlockStatus
-from tests.support.nodes import create_context, create_spec, start_metadata_store, wait_until
+from tests.support.nodes import create_context, create_spec, start_metadata_store
 
 REGION_BLOCKS = 64
 _PREFILL_STEP_BLOCKS = 4096
@@ -261,6 +261,7 @@ class AuditCluster:
         self.store = store_type(directory, spec.layout, placement)
         self.faults = ManualTimeline(spec.contract.heal_window)
         self._processes = {}
+        self.observers = {}  # by judge process
         self._sequences = itertools.count(1)
         self._numbers = Counter()
         self._metadata = start_metadata_store(spec, directory)
@@ -308,7 +309,8 @@ class AuditCluster:
                 service = JudgeService(context)
                 serve_expected_trees(context, service)
                 AuditWorker(context)
-                await gather_results([service.run(), ObserverService(context, service).run()])
+                self.observers[name] = ObserverService(context, service)
+                await gather_results([service.run(), self.observers[name].run()])
             elif role == "scanner":
                 serve_scanner(context, self.store)
             else:
@@ -374,12 +376,6 @@ class AuditCluster:
         await self.append_record(RecordKind.READ_BEGIN, address, operation)
         await self.append_record(RecordKind.READ_RESULT, address, operation, 1, content)
         await self.collector.wait_until_caught_up(await self.history.wait_for_judges())
-
-    async def start_rechecks(self):
-        """Return their task once every shard's queue follows the log."""
-        task = self.start_task(self.auditor.run_rechecks())
-        await wait_until(lambda: len(self.auditor._recheck._replies) == self.layout.shard_count)
-        return task
 
     async def run_final(self):
         await self.auditor.run_final()

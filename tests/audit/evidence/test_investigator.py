@@ -11,6 +11,7 @@ from stamphunt.model.records import RecordKind
 from stamphunt.targets.placement_client import PlacementUnavailableError
 from tests.support.audit import start_cluster
 from tests.support.nodes import wait_until
+from tests.support.observers import start_observers
 
 
 @pytest.mark.parametrize(
@@ -89,10 +90,11 @@ async def test_read_of_a_write_that_landed_after_its_fence(tmp_path):
 
 async def test_one_stale_replica_is_blamed_once_it_may_no_longer_lag(tmp_path):
     async with start_cluster(tmp_path) as cluster:
+        await start_observers(cluster)
         old = await cluster.write(7)
         await cluster.write(7, servers=[0, 2])
-        cluster.start_task(cluster.auditor.run_rechecks())
-        await wait_until(lambda: cluster.ledger.count)
+        position = max(await cluster.history.wait_for_judges())
+        await wait_until(lambda: min(cluster.investigator._settled_positions) >= position)
         await cluster.record_read(7, old)
     (finding,) = (item for item in cluster.ledger.findings if item.source == "read")
     assert (finding.kind, finding.fault_location) == ("stale_read", "stored_bytes")

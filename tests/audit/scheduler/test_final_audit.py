@@ -370,7 +370,7 @@ async def test_file_system_without_hole_reporting_is_announced(tmp_path, phase):
     async with start_cluster(tmp_path, **options) as cluster:
         cluster.store.servers_without_holes = [1]
         if phase == "rounds":
-            cluster.start_task(cluster.auditor.run_rechecks())
+            cluster.start_task(cluster.auditor.follow_heals())
         else:
             assert_complete(await cluster.run_final())
         (warning,) = await wait_until(lambda: cluster.auditor.get_progress().warnings)

@@ -5,7 +5,6 @@ import asyncio
 import pytest
 
 from stamphunt.audit import hung_reads, timeouts
-from stamphunt.audit.scheduler.redundancy import RedundancyWatch
 from stamphunt.findings.ledger import FindingLedger
 from stamphunt.model.findings import FindingKind
 from stamphunt.model.scenario import Waiver
@@ -20,10 +19,7 @@ def shorten_hung_read_limit(monkeypatch):
     monkeypatch.setattr(hung_reads, "HUNG_READ_SECONDS", 0.2)
 
 
-@pytest.mark.parametrize("is_poll_late", [False, True])
-async def test_hung_reads_of_a_lost_extent_end_the_read_back(tmp_path, monkeypatch, is_poll_late):
-    if is_poll_late:
-        monkeypatch.setattr(RedundancyWatch, "run", lambda _: asyncio.Event().wait())
+async def test_hung_reads_of_a_lost_extent_end_the_read_back(tmp_path):
     async with start_cluster(tmp_path, **CHUNKS) as cluster:
         await cluster.write(400)
         cluster.store.get_servers(400).clear()

@@ -16,8 +16,9 @@ from stamphunt.targets import placement_cache
 from stamphunt.targets.control import TargetControl
 from stamphunt.targets.placement_client import PlacementUnavailableError
 from tests.support.audit import start_cluster
-from tests.support.chunk_store import ChunkStore, get_key
+from tests.support.chunk_store import ChunkStore
 from tests.support.nodes import wait_until
+from tests.support.observers import start_observers
 
 TWO_SETS = ((0, 1, 2), (3, 4, 5))
 THREE_SETS = ((0, 1, 2), (1, 2, 3), (3, 4, 0))
@@ -29,15 +30,6 @@ FINAL_TIMEOUT = 6.0
 def assert_complete(progress):
     assert (progress.is_complete, progress.pending_reasons) == (True, [])
     assert progress.replica_blocks_pending == 0
-
-
-async def wait_for_location(cluster, address):
-    """Return once the audit has seen the chunk's current servers."""
-    index, store = cluster.investigator.locator.cache.index, cluster.store
-    key, servers = get_key(store.get_chunk(address)), tuple(sorted(store.get_servers(address)))
-    await wait_until(
-        lambda: (key, servers) in [(item.key, item.servers) for item in index.locations.values()]
-    )
 
 
 @pytest.mark.parametrize("block_size", [512, 4096])
@@ -111,7 +103,7 @@ async def test_audit_ends_although_chunks_never_stop_moving(tmp_path, is_damaged
         if is_damaged:
             store.invert_byte(1, 7)
         cluster.start_task(move_chunks())
-        rounds = cluster.start_task(cluster.auditor.run_rechecks())
+        rounds = await start_observers(cluster)
         while move_count < 200:
             await cluster.write(generator.randrange(32, 512))
         rounds.cancel()
@@ -177,36 +169,37 @@ async def test_server_that_has_left_is_not_needed(tmp_path):
     assert cluster.ledger.count == 0
 
 
-@pytest.mark.parametrize(
-    ("heal_share", "kind"), [(0.9, None), (1.5, "late_heal"), (None, "missing_replica")]
-)
-async def test_copy_that_a_fault_cost_is_due_at_that_faults_deadline(tmp_path, heal_share, kind):
+@pytest.mark.parametrize("is_restored", [True, False])
+async def test_missing_copy_is_due_a_window_after_the_last_fault_of_any_server(
+    tmp_path, is_restored
+):
     async with start_cluster(tmp_path, heal_window=WINDOW, **CHUNKS) as cluster:
-        store, faults = cluster.store, cluster.faults
-        cluster.start_task(cluster.auditor.run_rechecks())
-        await wait_for_location(cluster, 7)
-        faults.begin_fault(2)
+        store, faults, auditor = cluster.store, cluster.faults, cluster.auditor
+        await cluster.investigator.locator.cache.refresh()
         store.remove_copy(7, 2)
-        await wait_for_location(cluster, 7)
+        await cluster.investigator.locator.cache.refresh()
+        faults.advance(0.5 * WINDOW)
+        faults.begin_fault(9)  # the store may have chosen it for the new copy
         faults.end_faults()
-        faults.advance(0.9 * WINDOW)
-        store.move_copy(7, 1, 3)  # must not extend the deadline
-        if heal_share == 0.9:
-            store.add_copy(7, 4)
-        await wait_for_location(cluster, 7)
+        faults.advance(0.6 * WINDOW)
+        task = cluster.start_task(auditor.run_final(is_settled=True))
+        await wait_until(lambda: auditor.get_progress().replica_blocks_verified)
+        await wait_until(lambda: auditor.get_progress().waiting_for == "a heal window")
         assert cluster.ledger.count == 0
-        faults.advance(0.1 * WINDOW)
-        await wait_until(lambda: cluster.ledger.count or kind is None)
-        if heal_share == 1.5:
-            faults.advance(0.5 * WINDOW)
+        if is_restored:
             store.add_copy(7, 4)
-            await wait_until(lambda: cluster.ledger.findings[0].heal_seconds)
+        await cluster.run_until_done(task)
+    assert_complete(auditor.get_progress())
+    assert cluster.list_findings() == ([] if is_restored else [("missing_replica", 0, [2])])
+    assert all("only 2 of 3 copies" in item.summary for item in cluster.ledger.findings)
+
+
+async def test_final_audit_reports_a_copy_that_the_last_write_never_got(tmp_path):
+    async with start_cluster(tmp_path, heal_window=WINDOW, **CHUNKS) as cluster:
+        cluster.store.chunk_servers[cluster.store.get_chunk(400)] = [0, 1]
+        await cluster.write(400)
         assert_complete(await cluster.run_until_done(cluster.start_task(cluster.run_final())))
-    assert [item[:2] for item in cluster.list_findings()] == ([(kind, 0)] if kind else [])
-    for finding in cluster.ledger.findings:
-        assert "only 2 of 3 copies" in finding.summary
-        assert ("server-2", "missing") in [(item.server, item.state) for item in finding.replicas]
-        assert finding.heal_seconds == (heal_share and pytest.approx(heal_share * WINDOW, abs=100))
+    assert [item[:2] for item in cluster.list_findings()] == [("missing_replica", 400)]
 
 
 async def test_only_extents_with_data_can_be_under_replicated(tmp_path):
@@ -341,6 +334,8 @@ async def test_copy_without_a_version_must_stay_missing_for_a_heal_window(tmp_pa
 
 async def test_table_that_never_changed_gets_no_further_heal_window(tmp_path):
     async with start_cluster(tmp_path, heal_window=WINDOW, replica_sets=TWO_SETS) as cluster:
+        await cluster.investigator.locator.cache.refresh()
+        cluster.faults.advance(WINDOW)
         cluster.store.write_bytes(2, 7, bytes(4096))
         cluster.start_task(cluster.auditor.run_final(is_settled=True))
         await wait_until(lambda: cluster.ledger.count)
@@ -351,7 +346,7 @@ async def test_thousands_of_files_with_more_extents_than_are_tracked(tmp_path):
     options = {"file_count": 3000, "file_blocks": 1024, "prefill_fraction": 0}
     async with start_cluster(tmp_path, **options, **CHUNKS) as cluster:
         addresses = [make_address(index, index % 1024) for index in range(99, 3000, 100)]
-        rounds = await cluster.start_rechecks()
+        rounds = await start_observers(cluster)
         await asyncio.gather(*map(cluster.write, addresses))
         damaged = [(item, cluster.store.get_servers(item)[1]) for item in addresses[-2:]]
         cluster.store.invert_byte(*reversed(damaged[0]))
@@ -363,40 +358,3 @@ async def test_thousands_of_files_with_more_extents_than_are_tracked(tmp_path):
     assert cluster.list_findings() == [
         ("corrupt_block", item, [server]) for item, server in damaged
     ]
-
-
-async def test_missing_copy_may_belong_on_a_server_that_was_never_listed(tmp_path):
-    async with start_cluster(tmp_path, heal_window=WINDOW, **CHUNKS) as cluster:
-        cluster.store.version = 1  # so that no move can hide in a jump of the clock
-        store, faults = cluster.store, cluster.faults
-        cluster.start_task(cluster.auditor.run_rechecks())
-        await wait_for_location(cluster, 7)
-        faults.begin_fault(2)
-        store.remove_copy(7, 2)
-        await wait_for_location(cluster, 7)
-        faults.end_faults()
-        faults.advance(0.5 * WINDOW)
-        faults.begin_fault(4)  # the destination of the new copy
-        faults.end_faults()
-        faults.advance(0.9 * WINDOW)
-        await cluster.auditor._redundancy.examine_under_replications(0.0)
-        assert cluster.ledger.count == 0
-        faults.advance(0.1 * WINDOW)
-        await wait_until(lambda: cluster.ledger.count)
-
-
-async def test_second_move_without_a_fault_gets_its_own_heal_window(tmp_path):
-    async with start_cluster(tmp_path, heal_window=WINDOW, **CHUNKS) as cluster:
-        cluster.store.version = 1  # so that no move can hide in a jump of the clock
-        await cluster.start_rechecks()
-        await wait_for_location(cluster, 7)
-        cluster.store.remove_copy(7, 2)
-        await wait_for_location(cluster, 7)
-        cluster.faults.advance(0.9 * WINDOW)
-        cluster.store.move_copy(7, 1, 3)  # no query sees the extent with all its copies
-        await wait_for_location(cluster, 7)
-        cluster.faults.advance(0.9 * WINDOW)
-        await cluster.auditor._redundancy.examine_under_replications(0.0)
-        assert cluster.ledger.count == 0
-        cluster.faults.advance(0.1 * WINDOW)
-        await wait_until(lambda: cluster.ledger.count)

@@ -122,7 +122,7 @@ async def test_every_file_is_checked_through_every_route(
 async def test_client_only_qualification_reads_no_replica(tmp_path):
     async with start_cluster(tmp_path, compare_replicas=False) as cluster:
         cluster.store.answers_placement = False
-        rounds = cluster.start_task(cluster.auditor.run_rechecks())
+        rounds = cluster.start_task(cluster.auditor.follow_heals())
         await cluster.write(7, servers=[2])
         await cluster.write(8, servers=[])
         await asyncio.sleep(0.5)
@@ -137,7 +137,7 @@ async def test_client_only_qualification_reads_no_replica(tmp_path):
 @pytest.mark.parametrize("options", [{"compare_replicas": False}, {"interval": 0}])
 async def test_without_rechecks_a_server_counts_as_verified_at_its_deadline(tmp_path, options):
     async with start_cluster(tmp_path, heal_window=1000.0, **options) as cluster:
-        cluster.start_task(cluster.auditor.run_rechecks())
+        cluster.start_task(cluster.auditor.follow_heals())
         cluster.faults.begin_fault(1)
         cluster.faults.end_faults()
         await asyncio.sleep(0.5)

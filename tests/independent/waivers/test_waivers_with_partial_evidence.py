@@ -1,4 +1,4 @@
-"""A waiver's `action` after a read of a part of a file, or a comparison of some of the copies."""
+"""A waiver's `action` after a read of a part of a file."""
 
 import dataclasses
 
@@ -6,13 +6,10 @@ import pytest
 from msgspec import structs
 
 from stamphunt.findings.collector import FindingCollector
-from stamphunt.findings.table import extract_facts
 from stamphunt.model.fault_event import FaultEvent
 from stamphunt.model.findings import ScriptEvidence, Stamp
-from tests.audit.recheck.test_recheck_queue import EARLY
 from tests.findings.test_ledger import make_finding
 from tests.findings.test_manifest import WAIVERS
-from tests.independent.heal.test_delayed_audit_queries import compare_readable_copies
 from tests.support.audit import start_cluster
 
 KILL = FaultEvent(
@@ -24,17 +21,6 @@ KILL = FaultEvent(
     begin_seconds=0.0,
     heal_window_seconds=1.0,
 )
-
-
-@pytest.mark.parametrize("unread_servers", [set(), {0}])
-async def test_unread_copy_does_not_rule_out_an_action(tmp_path, unread_servers):
-    async with start_cluster(tmp_path, **EARLY) as cluster:
-        await cluster.write(7)
-        for server in range(3):
-            cluster.store.write_bytes(server, 7, b"x" * cluster.layout.block_size)
-        await compare_readable_copies(cluster, unread_servers)
-    (finding,) = cluster.ledger.findings
-    assert extract_facts(structs.replace(finding, faults=[KILL])).check_action("kill") is not False
 
 
 def create_collector(cluster, continuation_index):

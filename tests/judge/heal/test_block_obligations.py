@@ -54,6 +54,11 @@ def read_unversioned(seconds, contents, count):
     return [read(time, contents, UNVERSIONED, may_move_unseen=True) for time in times]
 
 
+def read_while_peers_move(content, step=2):
+    locations = {seconds: LocatedExtent((0, 1, seconds), version=seconds) for seconds in range(20)}
+    return [read(time, (content, NEW, NEW), locations[time]) for time in range(2, 20, step)]
+
+
 # The steps after the write, and the results of the block in order.
 CASES = {
     "healed_in_time": ([read(2, STALE), read(11.2, RIGHT)], ["met"]),
@@ -220,6 +225,20 @@ CASES = {
         [*read_unversioned(2, ZEROED, 1), *read_unversioned(13, ZEROED, UNVERSIONED_READ_COUNT)],
         ["violated"],
     ),
+    "unversioned_copy_that_is_away_during_many_rapid_reads": (
+        [
+            *read_unversioned(2, ZEROED, 1),
+            *(read(13 + i / 100, ZEROED, UNVERSIONED, may_move_unseen=True) for i in range(60)),
+        ],
+        ["unconfirmed"],
+    ),
+    "stale_copy_whose_peers_keep_moving": (read_while_peers_move(OLD), ["violated"]),
+    "zeroed_copy_whose_peers_keep_moving": (read_while_peers_move(ZEROS), ["moved"]),
+    "torn_copy_whose_peers_keep_moving": (read_while_peers_move(TORN), ["moved"]),
+    "stale_copy_whose_peer_moved_in_a_gap_of_the_reads": (
+        read_while_peers_move(OLD, step=6),
+        ["moved"],
+    ),
     "unversioned_stale_copy": (read_unversioned(11.1, STALE, 2), ["violated"]),
     "stale_when_it_is_listed_again": (
         [read(2, RIGHT[:2], SHORT), read(3, STALE, RETURNED), read(13.1, STALE, RETURNED)],
@@ -255,6 +274,21 @@ MISSING_COPY_CASES = {
     "two_moves_with_no_query_between": (
         [read(2, RIGHT[:2], SHORT), read(13, RIGHT[:2], LocatedExtent((0, 1), version=4))],
         ["moved"],
+    ),
+    "second_move_gets_its_own_window": (
+        [read(time, RIGHT[:2], SHORT) for time in (2, 8)]
+        + [read(time, RIGHT[:2], LocatedExtent((0, 3), version=3)) for time in (11, 20)],
+        ["moved"],
+    ),
+    "due_a_window_after_the_first_data": (
+        [
+            set_state(1, [ZEROS]),
+            read(2, (ZEROS,) * 2, SHORT),
+            write(25),
+            *(read(time, (NEWER,) * 2, SHORT) for time in (25.1, 34.9)),
+            read(35, (NEWER,) * 3, MOVED),
+        ],
+        ["met"],
     ),
     "unlisted_during_its_fault": (
         [

@@ -2,9 +2,10 @@
 
 import pytest
 
+from stamphunt.judge.heal.holds import HoldPolicy
 from stamphunt.judge.heal.obligation import HealResult
 from stamphunt.judge.heal.records import BlockObservation
-from stamphunt.judge.heal.reports import HealReport, HealTotals, build_report
+from stamphunt.judge.heal.reports import HealReport, HealTotals
 from stamphunt.model.obligations import (
     AccountName,
     ObligationAccount,
@@ -141,7 +142,7 @@ def test_wrong_block_is_held_once_its_server_has_half_of_what_it_missed(
     log.set_state(2, [NEW])
     log.observe(6, [BlockObservation(100, LOCATION, RIGHT if healed_count else (NEW, NEW, 0))])
     log.read(7, STALE)
-    assert build_report(log.checker, hold_limit=limit).held_addresses == expected
+    assert HoldPolicy(limit, held_fraction=0).list_held_blocks(log.checker.state) == expected
 
 
 def test_fault_is_kept_while_a_read_waits_for_a_silent_machine():

@@ -265,10 +265,13 @@ class HealChecker:
             block.opened_at, block.is_write = read.begin, False
         is_unchanged = block.location == found.location and not found.may_move_unseen
         is_recent = read.begin - block.read_at <= self.window // 2
+        # With a new server, the extent may have had all its copies between two reads.
+        known_servers = block.location.servers if block.location else ()
+        is_continuous = is_unchanged or (is_recent and {*servers} <= {*known_servers})
         block.read_at, block.is_unfenced = read.begin, bool(history.flags)
         if not block.record_location(found, position, is_recent):
             return
-        block.record_shortage(is_short, position, is_unchanged or is_recent)
+        block.record_shortage(is_short, position, is_continuous)
         block.record_copies(found, history, wrong, position)
         wrong_servers = [copy.server for copy in wrong] + [NO_SERVER] * is_short
         if any(self._is_reported(block, key, block.suspects[key].content) for key in wrong_servers):
