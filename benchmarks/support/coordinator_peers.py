@@ -2,23 +2,22 @@
 
 import asyncio
 import itertools
-import math
 import random
 import time
 from types import SimpleNamespace
 
 import numpy as np
-from stamphunt.audit.recheck.protocol import RUN_PASS, OverdueOffer, PassReply
-from stamphunt.audit.recheck.subjects import Backlog
 
 from stamphunt.agent import agent
 from stamphunt.agent.metadata_monitor import MetadataMonitor
 from stamphunt.agent.protocol import CpuUsage
 from stamphunt.agent.stall_monitor import StallMonitor
 from stamphunt.audit.files.worker import READ_SCRIPTS, ScriptPage
-from stamphunt.audit.scope import NO_ADDRESSES
+from stamphunt.audit.observer.protocol import POLL_OBSERVER, ObserverStatus
 from stamphunt.faults import protocol as faults
 from stamphunt.judge import protocol as judge
+from stamphunt.judge.heal.backlog import HealBacklog
+from stamphunt.judge.heal.records import NEVER
 from stamphunt.judge.results import JudgeCounts
 from stamphunt.judge.server_blocks import LIST_SERVER_BLOCKS
 from stamphunt.model.evidence import OutcomeCounts
@@ -30,7 +29,6 @@ from stamphunt.workload.files.control import ScriptControlLink
 from stamphunt.workload.messages import HostStatus, LoadCounts
 from tests.support.fault_simulation import CAPABILITIES
 
-HEAL_SECONDS = 2.7
 STALLS_PER_MACHINE_SECOND = 15 / 40
 
 
@@ -93,28 +91,23 @@ async def serve_judge(context):
         await asyncio.sleep(request.wait_seconds)
         return judge.EventBatch([], request.position, request.min_position + 1)
 
-    def run_pass(message, _):
-        _, request = message
-        ends = request.faults.end_seconds
-        healing = np.flatnonzero(ends > request.seconds - HEAL_SECONDS).tolist()
-        return PassReply(
-            start_seconds=0.0,
-            backlog=Backlog(request.seconds - 1, dict.fromkeys(healing, -math.inf)),
-            held=(np.array(healing, np.int64)[:, None] * 64 + np.arange(16)).ravel(),
-            overdue=OverdueOffer(NO_ADDRESSES, NO_ADDRESSES, NO_ADDRESSES, []),
-            healed=NO_ADDRESSES,
-            heal_seconds={},
-            checked_write_count=0,
-            matched_copy_count=0,
-            read_counts=np.ones(len(spec.server_names), np.int64),
-            skipped_count=0,
-            queued_count=0,
+    def poll_observer(*_):
+        servers = range(len(spec.server_names))
+        return ObserverStatus(
+            instance_id="",
+            is_observing=True,
+            violations=[],
+            has_dropped_violations=False,
+            backlog=HealBacklog(NEVER),
+            held_addresses=list(range(16 * len(servers) // 10)),
+            open_block_count=0,
+            read_counts=dict.fromkeys(servers, 1),
         )
 
     register(judge.PING, lambda *_: None)
     register(judge.GET_STATUS, lambda *_: status)
     register(judge.GET_EVENTS, get_events)
-    register(RUN_PASS, run_pass)
+    register(POLL_OBSERVER, poll_observer)
     register(LIST_SERVER_BLOCKS, lambda *_: np.arange(64))
     register(READ_SCRIPTS, lambda request, _: ScriptPage(request.cursor, FileEvidence(), True))
     context.network.listen(context.name)

@@ -15,6 +15,7 @@ from stamphunt.journal.errors import HistoryLostError
 from stamphunt.judge.content_store import ContentStore, DamagedFileError
 from stamphunt.judge.events import EventLog
 from stamphunt.judge.heal.reports import HealReport, build_report
+from stamphunt.judge.heal.violations import ReplicaViolation
 from stamphunt.judge.results import JudgeCounts
 from stamphunt.judge.shard_judge import ShardJudge
 from stamphunt.judge.snapshots import SnapshotStore
@@ -32,6 +33,7 @@ class Replay(NamedTuple):
     evidence_gaps: list[str]  # the reasons why the shard's history is incomplete
     operation_count: int
     heal_report: HealReport
+    replica_violations: list[ReplicaViolation]
 
 
 def replay_shards(
@@ -53,7 +55,9 @@ def replay_shards(
         )
         evidence_gaps = asyncio.run(_apply_log(spec, saved, judge, cancellation))
         operation_count = _count_operations(judge.ordered.counts)
-        return Replay(events, evidence_gaps, operation_count, build_report(judge.heal.checker))
+        checker = judge.heal.checker
+        violations = checker.state.violations.list_changes(0)
+        return Replay(events, evidence_gaps, operation_count, build_report(checker), violations)
 
     with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), _MAX_THREADS)) as executor:
         try:

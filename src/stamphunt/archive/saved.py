@@ -11,6 +11,7 @@ from msgspec import structs
 from stamphunt.archive.explain import explain_saved_block
 from stamphunt.archive.export import export_history
 from stamphunt.archive.replay import replay_shards
+from stamphunt.archive.replica_findings import merge_replica_violations
 from stamphunt.archive.saved_shard import open_saved_run
 from stamphunt.archive.script_logs import SavedScriptLogs
 from stamphunt.findings.ledger import FindingLedger
@@ -78,6 +79,8 @@ def check_saved_run(
         is_same_contract = consistency == spec.contract.consistency
         for events, noted in [(log, _merge_notes(ledger, log, is_same_contract)) for log in logs]:
             _merge_violations(spec.layout, ledger, events, noted)
+    violations = [item for replay in replays for item in replay.replica_violations]
+    merge_replica_violations(spec, ledger, violations)
     script_logs = SavedScriptLogs(run_directory, spec)
     script_logs.judge_logs(ledger)
 

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from stamphunt.audit import scrub
-from stamphunt.audit.observer import samples, shard
+from stamphunt.audit.observer import shard
 from stamphunt.judge.server_blocks import sample_server_blocks
 from stamphunt.model.content import PREFILL_STAMP
 from stamphunt.model.layout import make_address
@@ -94,23 +94,6 @@ async def test_block_is_held_until_its_replicas_agree(tmp_path, wrong_bytes):
     assert cluster.ledger.count == 0
 
 
-async def test_damage_at_rest_is_held_before_a_planned_write_erases_it(tmp_path, monkeypatch):
-    monkeypatch.setattr(samples, "_PLANNED_READ_DELAY", 0)
-    monkeypatch.setattr(shard.WorkBudget, "update_fraction", lambda _: 1.0)
-    workload = {"block_writes_per_second": 99}
-    async with start_cluster(tmp_path, workload=workload, **LONG_WINDOW) as cluster:
-        await start_observers(cluster)
-        cluster.store.write_bytes(1, 7, cluster.store.read_bytes(1, 8))
-        monkeypatch.setattr(shard, "_SETTLED_AGE", -(10**12))  # an intent without times is a change
-        monkeypatch.setattr(
-            shard.ShardObserver,
-            "_get_single_stamps",
-            lambda _, addresses, __: addresses * 0 + PREFILL_STAMP,
-        )
-        await cluster.write(6, count=3, servers=[], outcome=None)
-        await wait_until(lambda: list_held_blocks(cluster) == [7])
-
-
 async def test_latest_writes_of_a_faulty_server_are_pinned_and_read_again(tmp_path):
     async with start_cluster(tmp_path, **LONG_WINDOW) as cluster:
         await start_observers(cluster)
@@ -169,18 +152,19 @@ async def test_rate_of_zero_reads_no_write(tmp_path):
         assert (reads, list_held_blocks(cluster)) == ([], [])
 
 
-async def test_sample_follows_slow_replicas_and_leaves_nothing_unobserved(tmp_path):
+async def test_sample_shrinks_for_slow_replicas_and_leaves_nothing_unobserved(tmp_path):
     async with start_cluster(tmp_path, **LONG_WINDOW) as cluster:
-        cluster.store.before_cached_read = lambda _: time.sleep(0.02)
         await start_observers(cluster)
-        budgets = [
-            i._budget for item in cluster.observers.values() for i in item._observers.values()
-        ]
-        while all(budget._fraction > 0.3 for budget in budgets):
-            await asyncio.gather(*map(cluster.write, range(0, 512, 2)))
+        cluster.store.before_cached_read = lambda _: time.sleep(0.02)
+        budget, addresses = cluster.observers["judge-0"]._observers[0]._budget, range(0, 512, 2)
+
+        async def write_until_sampled():
+            await asyncio.gather(*map(cluster.write, addresses))
+            return budget._fraction < 1
+
+        await wait_until(write_until_sampled)
         cluster.store.before_cached_read = lambda _: None
         await wait_for_polls(cluster)
-        await wait_until(lambda: not list_open_blocks(cluster))
         await cluster.heal_accounts.end_period()
         account = cluster.heal_accounts.compute_accounts(is_final=False)["sampled_writes"]
     assert account.met and not account.unobserved

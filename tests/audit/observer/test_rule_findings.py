@@ -190,9 +190,12 @@ async def test_replica_that_misses_every_write_of_a_busy_block_is_reported(tmp_p
     async with start_cluster(tmp_path, **SHORT_WINDOW) as cluster:
         await cluster.write(7, servers=[], outcome=None)  # the block is never quiescent
         await start_observers(cluster)
-        while not cluster.ledger.count:
+
+        async def write_until_reported():
             await cluster.write(7, servers=[0, 2])
-            await asyncio.sleep(0.02)
+            return cluster.ledger.findings
+
+        await wait_until(write_until_reported)
     (finding,) = cluster.ledger.findings
     assert finding.kind == "replica_mismatch"
     assert [item.server for item in finding.replicas if item.state == "wrong"] == ["server-1"]

@@ -7,7 +7,6 @@ import numpy as np
 
 from stamphunt.audit.evidence.reporter import Reporter
 from stamphunt.audit.extent_map import ExtentMap
-from stamphunt.audit.protocol import MEDIA_ERROR
 from stamphunt.audit.worker.observation import BlockHistory, Observation
 from stamphunt.clock.machine import NANOSECONDS_PER_SECOND
 from stamphunt.judge.heal.copies import BlockState
@@ -15,7 +14,6 @@ from stamphunt.judge.heal.records import BlockObservation
 from stamphunt.judge.heal.violations import ReplicaViolation
 from stamphunt.judge.results import BlockStates
 from stamphunt.model.arrays import BoolArray
-from stamphunt.model.content import UNREADABLE
 from stamphunt.model.layout import Layout
 
 
@@ -68,7 +66,7 @@ def _create_observation(
         np.array([stamp for state in states for stamp in state.stamps]),
     )
     history = BlockHistory(block_states, block_states.flags == 0, np.zeros(len(blocks), np.bool_))
-    rows = [np.array([_get_content(block, server) for block in blocks]) for server in servers]
+    rows = [np.array([block.get_content(server) for block in blocks]) for server in servers]
     invalid_bytes = [
         {
             item.address: item.invalid_bytes[server]
@@ -79,8 +77,3 @@ def _create_observation(
     ]
     positions = [max(item.position for item in violations)] * layout.shard_count
     return Observation(rows, invalid_bytes, history, positions)
-
-
-def _get_content(block: BlockObservation, server: int) -> int:
-    content = block.contents[block.location.servers.index(server)]
-    return UNREADABLE if content == MEDIA_ERROR else content

@@ -56,6 +56,9 @@ MAX_OBLIGATIONS = 1 << 17  # of blocks that have not matched. Further ones are U
 
 _HARMLESS_RESULTS = ObligationResult.MET, ObligationResult.SUPERSEDED
 _MAX_UNREAD_WRITES = 1 << 18
+# The sample of the writes that were not acknowledged: this many at once, and one per interval.
+_UNACKNOWLEDGED_BURST = 4096
+_UNACKNOWLEDGED_INTERVAL = convert_seconds(0.01)
 _MAX_COUNTED_EXTENTS = 1 << 16  # that are remembered, so that a missing copy counts once
 
 
@@ -85,6 +88,7 @@ class HealState(Struct):
     closed_blocks: list[BlockObligation] = []  # whose results wait for the fault watermark
     fault_heals: dict[str, FaultHeal] = {}
     swept_at: int = 0
+    next_sample_position: int = 0  # from which an unacknowledged write is in the sample
     accounts: Obligations = {}  # of the blocks
     heal_results: list[tuple[str, str, HealResult | None]] = []  # with a fault's ID and action
     violations: ViolationTable = field(default_factory=ViolationTable)
@@ -201,16 +205,25 @@ class HealChecker:
         return writes[~is_covered]
 
     def _open_unacknowledged_writes(self) -> None:
-        """No summary covers them, because they do not say what the copies must hold."""
-        writes = self.get_unread_writes()
+        """No summary covers them, because they do not say what the copies must hold.
+
+        Beyond a rate, only a sample opens new obligations, since nobody could read them all.
+        """
+        state, writes = self.state, self.get_unread_writes()
         if not writes["is_acknowledged"].all():
             for address, position, *_ in writes[~writes["is_acknowledged"]].tolist():
-                block = self.state.open_blocks.get(address)
+                block = state.open_blocks.get(address)
                 if block and not block.is_unfenced:  # it may have replaced nothing
                     block.changed_position = max(block.changed_position, position)
-                else:
+                elif block:
                     self._open_block(address, position, position)
-            self.state.unread_writes = bytearray(writes[writes["is_acknowledged"]].tobytes())
+                elif state.next_sample_position <= position:
+                    oldest = position - _UNACKNOWLEDGED_BURST * _UNACKNOWLEDGED_INTERVAL
+                    state.next_sample_position = (
+                        max(state.next_sample_position, oldest) + _UNACKNOWLEDGED_INTERVAL
+                    )
+                    self._open_block(address, position, position)
+            state.unread_writes = bytearray(writes[writes["is_acknowledged"]].tobytes())
 
     def _open_block(self, address: int, start: int, position: int) -> BlockObligation | None:
         """Open the obligation of a change at `position`. Return None beyond the limit."""

@@ -4,7 +4,7 @@ import numpy as np
 from msgspec import Struct
 
 from stamphunt.model.arrays import BoolArray, Int64Array
-from stamphunt.model.content import UNREADABLE
+from stamphunt.model.content import UNREADABLE, Defect, get_defect
 from stamphunt.model.fault_log import Instant
 from stamphunt.model.placement import LocatedExtent
 
@@ -38,6 +38,11 @@ class BlockObservation(Struct, frozen=True, array_like=True, gc=False):
     former_server: int = NO_SERVER  # a server that had a fault while it held a copy
     extent: int = 0  # its number in the placement
     invalid_bytes: dict[int, bytes] = {}  # by server; only of some blocks that are due
+
+    def get_content(self, server: int) -> int:
+        """Return the content ID for a finding, which has no separate one for a media error."""
+        content = self.contents[self.location.servers.index(server)]
+        return UNREADABLE if content < 0 and get_defect(content) == Defect.UNREADABLE else content
 
     def list_read_servers(self) -> list[int]:
         copies = zip(self.location.servers, self.contents, strict=True)
