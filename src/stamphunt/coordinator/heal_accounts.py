@@ -46,7 +46,7 @@ class HealAccounts:
         return self.totals.compute_accounts(is_final) if self._is_enabled else {}
 
     def get_heals_by_action(self) -> HealsByAction:
-        return dict(self._totals.heals_by_action)
+        return dict(self.totals.heals_by_action)
 
     async def begin_period(self) -> None:
         """Call it after the prefill. A repeated call has no effect."""
