@@ -27,7 +27,7 @@ def count_journaled_outcomes(shards: Collection[ShardStatus]) -> OutcomeCounts:
 
 
 def count_judged_blocks(shards: Iterable[ShardStatus], rechecked_count: int = 0) -> JudgedCounts:
-    """`rechecked_count` writes were found on all replicas by a recheck queue.
+    """`rechecked_count` writes were found on all replicas by an observer.
 
     Nobody records which of them were also read, so `writes_overwritten` is an upper bound.
     """

@@ -63,7 +63,6 @@ class HistoryClient:
     def __init__(self, context: NodeContext, journal: JournalClient) -> None:
         self._network = context.network
         self._journal = journal
-        self.read_log = journal.read
         self._clock = ClockClient(context, NO_CLOCK)
         self._layout = context.spec.layout
         self._node_count = context.spec.scenario.checker.node_count

@@ -165,7 +165,7 @@ class JudgeService:
 
     async def _get_heal_report(self, shard: int, min_position: int, first_index: int) -> HealReport:
         state = await self._get_follower(shard).get_state(min_position)
-        return build_report(state.heal.checker, first_index)
+        return build_report(state.heal.checker, first_index, state.heal.instance_id)
 
     async def _get_block_states(
         self, shard: int, min_position: int, addresses: Int64Array

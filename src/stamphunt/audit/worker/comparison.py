@@ -7,13 +7,13 @@ import asyncio
 import secrets
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 
 from stamphunt.audit import protocol
 from stamphunt.audit.protocol import ExpectedRequest, RangesRequest, TreeRequest
-from stamphunt.audit.scope import ADDRESS_LIMIT, NO_ADDRESSES, Ranges, Scope, merge_addresses
+from stamphunt.audit.scope import ADDRESS_LIMIT, Ranges, Scope, merge_addresses
 from stamphunt.audit.timeouts import MAX_CONFIRMING_READS
 from stamphunt.audit.worker.descent import find_differing_leaves
 from stamphunt.audit.worker.judges import Judges, TrafficCounter
@@ -67,8 +67,6 @@ class Comparison:
         start_time = loop.time()
         end = min(planned_end, await self.group.scan_ranges(scope.ranges, request.options))
         scan_seconds = loop.time() - start_time
-        scanned = scope.clip(0, end).get_addresses() if request.reads_twice else NO_ADDRESSES
-        repeated = await self.group.create_sibling().read_blocks(scanned) if len(scanned) else None
         end_positions = await self.judges.take_generation()
         if request.returns_all_blocks:
             addresses = scope.clip(0, end).get_addresses()
@@ -94,11 +92,7 @@ class Comparison:
                 not plan.is_read_back
                 and (is_confirmable := first.select_quiescent_suspects()).any()
             ):
-                suspects = first.select_blocks(is_confirmable)
-                if repeated:
-                    contents = repeated.contents[:, scanned.searchsorted(suspects.addresses)]
-                    repeated = replace(repeated, contents=contents)
-                result.second = await self._confirm_suspects(suspects, repeated)
+                result.second = await self._confirm_suspects(first.select_blocks(is_confirmable))
         result.first = first.select_blocks(is_returned) if is_returned.any() else None
         return result
 
@@ -177,18 +171,9 @@ class Comparison:
         sources, shards = await query_trees(protocol.GET_ADDRESSES, leaves)
         return merge_addresses([left_out, *sources, *shards])
 
-    async def _confirm_suspects(
-        self, first: Observation, repeated: BlockContents | None
-    ) -> Observation:
-        """Torn or corrupt bytes may show only in some reads, so try to see them again.
-
-        `repeated` was read before the wait for the judges, during which a late heal may have ended.
-        """
+    async def _confirm_suspects(self, first: Observation) -> Observation:
+        """Torn or corrupt bytes may show only in some reads, so try to see them again."""
         is_damaged = select_repeated_damage(first.contents, first.contents).any()
-        if repeated and (
-            not is_damaged or select_repeated_damage(first.contents, repeated.contents).any()
-        ):
-            return await self._create_observation(first.addresses, repeated, first.end_positions)
         for _ in range(MAX_CONFIRMING_READS if is_damaged else 1):
             second = await self._read_again(first.addresses)
             if select_repeated_damage(first.contents, second.contents).any():

@@ -14,7 +14,6 @@ from stamphunt.audit.expected.service import select_quiescent
 from stamphunt.audit.protocol import StatesRequest, WrittenBlocks, WrittenRequest
 from stamphunt.audit.scope import Ranges, Scope
 from stamphunt.audit.worker.observation import BlockHistory
-from stamphunt.journal.client import LogChunk
 from stamphunt.judge.client import HistoryClient
 from stamphunt.judge.results import concatenate_states
 from stamphunt.model.arrays import Int64Array
@@ -61,10 +60,6 @@ class Judges:
     async def take_generation(self) -> list[int]:
         """Return a generation that was taken during this call. Concurrent callers share one."""
         return await self._take_generation_once()
-
-    async def read_log(self, shard: int, position: int, max_records: int) -> LogChunk:
-        """Like `JournalClient.read`. It needs no judge."""
-        return await self._history.read_log(shard, position, max_records)
 
     async def wait_for_generation(self, generation: list[int]) -> None:
         """Return once every judge has reached `generation`, so that no query waits for that."""

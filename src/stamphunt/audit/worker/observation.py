@@ -82,11 +82,6 @@ class Observation(Struct, frozen=True, array_like=True):
         """Mark the quiescent blocks whose replicas are not equal."""
         return self._select_unequal() & self.history.is_quiescent & ~self.history.is_lost
 
-    def select_recent_disagreements(self) -> BoolArray:
-        """Mark the unequal blocks that are busy only because they changed after the generation."""
-        result: BoolArray = self.select_busy() & (self.history.states.flags == 0)
-        return result & self._select_unequal()
-
     def _select_unequal(self) -> BoolArray:
         result: BoolArray = (self.contents != self.contents[0]).any(axis=0)
         return result
@@ -96,9 +91,7 @@ class Observation(Struct, frozen=True, array_like=True):
         return result
 
 
-def select_wrong(
-    first: Observation, second: Observation, is_second_window: bool, has_all_copies: bool = True
-) -> BoolArray:
+def select_wrong(first: Observation, second: Observation, is_second_window: bool) -> BoolArray:
     """Mark the contents that two observations of the same blocks prove wrong.
 
     `is_second_window` says that `second` began a heal window after `first` was judged. A stamp
@@ -116,7 +109,7 @@ def select_wrong(
     # An unfenced unknown write may be landing: between the replicas, or within a block.
     is_settled = (flags & UNFENCED_UNKNOWN == 0) | is_second_window
     is_wrong = is_same & is_illegal & first.select_illegal()
-    is_transient = is_mix | _select_invalidated(second.contents, has_all_copies)
+    is_transient = is_mix | _select_invalidated(second.contents)
     is_wrong &= np.where(is_transient, is_quiescent & is_settled, is_quiescent | is_overdue)
     if second.is_read_back:
         # An error from the store says nothing about the bytes that it holds.
@@ -166,10 +159,10 @@ def select_repeated_damage(first: Int64Array, second: Int64Array) -> BoolArray:
     return _select_mixes(first) & _select_mixes(second)
 
 
-def _select_invalidated(contents: Int64Array, has_all_copies: bool = True) -> BoolArray:
-    """Mark the zeroed or absent copies that another copy, read or unread, may restore."""
+def _select_invalidated(contents: Int64Array) -> BoolArray:
+    """Mark the zeroed or absent copies that another copy may restore."""
     is_empty = np.isin(contents, (ZEROS, MISSING))
-    result: BoolArray = is_empty & ~(is_empty.all(axis=0) & has_all_copies)
+    result: BoolArray = is_empty & ~is_empty.all(axis=0)
     return result
 
 

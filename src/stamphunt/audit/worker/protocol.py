@@ -25,7 +25,6 @@ class ComparisonRequest(Struct, array_like=True):
     options: ScanOptions
     limits: BatchLimits | None = None  # compare only a prefix of `ranges` of about this size
     returns_all_blocks: bool = False  # read once, and observe every block instead of using trees
-    reads_twice: bool = False  # take the second read of all blocks before waiting for the judges
 
 
 class ComparisonResult(Struct, array_like=True):

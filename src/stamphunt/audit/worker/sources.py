@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import copy
 import secrets
 from collections import Counter
 from collections.abc import Callable
@@ -120,12 +119,6 @@ class SourceGroup:
             if plan.is_read_back
             else plan.extent_map.group_by_server()
         )
-
-    def create_sibling(self) -> "SourceGroup":
-        """Return a group for the same sources, whose scans do not replace those of this one."""
-        sibling = copy.copy(self)
-        sibling._handle = create_handle()
-        return sibling
 
     def get_handle(self, source: Source) -> Handle:
         """One scanner may read several servers."""

@@ -63,6 +63,7 @@ class HealConsumer:
     def adopt_state(self, replay: "HealConsumer") -> None:
         """Continue with what `replay` has decided, with the true times of late outcomes."""
         self.checker.replace_state(replay.checker.state)
+        self.instance_id = replay.instance_id
 
     def encode_checkpoint(self) -> bytes:
         return zstandard.compress(msgpack.encode(self.checker.state), 1)

@@ -31,6 +31,7 @@ class HealReport(Struct, frozen=True):
     open_fault_ids: list[str] = []
     open_block_count: int = 0
     is_settled: bool = True  # no result is expected from a further read or fault update
+    instance_id: str = ""  # of the HealConsumer
 
 
 # (shard, min_position, the index of the first of `heal_results`)
@@ -39,7 +40,7 @@ GET_HEAL_REPORT: Method[tuple[int, int, int], HealReport] = Method(
 )
 
 
-def build_report(checker: HealChecker, first_index: int = 0) -> HealReport:
+def build_report(checker: HealChecker, first_index: int = 0, instance_id: str = "") -> HealReport:
     state = checker.state
     if state.period is None:
         return HealReport()
@@ -59,6 +60,7 @@ def build_report(checker: HealChecker, first_index: int = 0) -> HealReport:
         list(state.fault_heals),
         count + len(state.open_blocks),
         is_settled or has_failed,
+        instance_id,
     )
 
 
@@ -67,6 +69,9 @@ class HealTotals:
 
     def __init__(self, shard_count: int, continuation_index: int) -> None:
         self._continuation_index = continuation_index
+        self._reset_totals(shard_count)
+
+    def _reset_totals(self, shard_count: int) -> None:
         self.heals_by_action: HealsByAction = {}  # of the faults that every shard has decided
         self._partial: dict[str, HealResult | None] = {}  # faults that some shards have decided
         self._shard_counts: Counter[str] = Counter()
@@ -75,8 +80,11 @@ class HealTotals:
         self.heal_histogram = HealHistogram()
 
     def add_report(self, shard: int, report: HealReport) -> None:
-        """`report` begins at `next_indexes[shard]`."""
+        """`report` begins at `next_indexes[shard]`. After a replay or a failover, all begin again."""
         if report.continuation_index != self._continuation_index:
+            return
+        if self.next_indexes[shard] and report.instance_id != self.reports[shard].instance_id:
+            self._reset_totals(len(self.reports))
             return
         self.reports[shard] = report
         self.next_indexes[shard] += len(report.heal_results)

@@ -46,7 +46,6 @@ class OrderedJudge:
         stage.restore_outcome_counts(judge.counts)
         self.position = stage.position  # every event with a smaller time has been judged
         self.replayed_read_count = 0  # the part of `stage.late_read_count` that `judge` has judged
-        self.last_records: OrderedRecords | None = None  # of the last `order_records`
         # They get the operations before each message, in slices of any size.
         self.record_consumers: list[Callable[[OrderedRecords], None]] = []
         self.message_consumers: list[MessageConsumer] = []
@@ -120,10 +119,6 @@ class OrderedJudge:
         self.position = self.stage.position
 
     async def order_records(self, records: RecordArray) -> OrderedRecords:
-        self.last_records = await self._run_stage(records)
-        return self.last_records
-
-    async def _run_stage(self, records: RecordArray) -> OrderedRecords:
         stage = self.stage
         if len(records) + stage.pending_count <= _MAX_INLINE_ROW_COUNT:
             return stage.order_records(records)
