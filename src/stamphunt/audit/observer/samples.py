@@ -15,7 +15,9 @@ from stamphunt.judge.ordering.batch_format import LOOKBACK_RECORDS
 from stamphunt.judge.ordering.entries import decode_entries
 from stamphunt.judge.ordering.rows import concatenate_rows
 from stamphunt.model.arrays import Int64Array, RecordArray, expand_ranges
+from stamphunt.model.fault_log import FaultUpdate
 from stamphunt.model.layout import FILE_SHIFT
+from stamphunt.model.messages import MessageType, decode_message
 from stamphunt.model.records import RECORD_DTYPE, RecordKind
 from stamphunt.model.run import RunSpec
 from stamphunt.model.timing import MIN_PLAN_SECONDS
@@ -74,6 +76,8 @@ class WriteSampler:
             deque()
         )  # time, addresses, stamps
         self._planned_at = 0
+        self.fault_updates: list[FaultUpdate] = []  # of the same log, until the caller resets it
+        self.uncertain_writes: dict[int, int] = {}  # likewise: times of other outcomes, by address
         self._random = np.random.default_rng(shard)
 
     def take_planned_writes(self, now: int) -> dict[int, int]:
@@ -92,6 +96,11 @@ class WriteSampler:
             self._log_position, self._tail = error.resume_position, self._tail[:0]
             return NO_WRITES
         now, records = get_time(), concatenate_rows([self._tail, chunk.records])
+        is_update = chunk.records["kind"] == RecordKind.MESSAGE
+        is_update &= chunk.records["content"] == MessageType.FAULT_UPDATE
+        for index in np.flatnonzero(is_update).tolist():
+            message = decode_message(chunk.records[index:], 0, self._log_position + index)
+            self.fault_updates.append(message.decode_value(FaultUpdate))
         self._log_position += len(chunk.records)
         self._tail = records[-LOOKBACK_RECORDS:]
         start, self._start = self._start, max(self._start, self._log_position)
@@ -100,7 +109,12 @@ class WriteSampler:
         entries = entries[is_new & (entries["address"] >> FILE_SHIFT < self._file_count)]
         if self._reads_planned:
             self._sample_intents(entries[entries["kind"] == RecordKind.WRITE_INTENT], now, fraction)
-        entries = entries[entries["kind"] == RecordKind.WRITE_ACKNOWLEDGED][::-1]
+        kinds = entries["kind"]
+        is_uncertain = (kinds > RecordKind.WRITE_ACKNOWLEDGED) & (kinds <= RecordKind.WRITE_FENCED)
+        uncertain = entries[is_uncertain][:_MIN_WRITES_PER_PASS]
+        addresses = expand_ranges(uncertain["address"], uncertain["count"].astype(np.int64))
+        self.uncertain_writes |= dict.fromkeys(addresses[:_MAX_LATE_WRITES].tolist(), now)
+        entries = entries[kinds == RecordKind.WRITE_ACKNOWLEDGED][::-1]
         if not len(entries):
             return NO_WRITES
         counts, times = (

@@ -5,6 +5,7 @@ The rule's open obligations rebuild it. It only adds the blocks that the rule ha
 
 from dataclasses import dataclass
 
+from stamphunt.audit.observer.lookahead import FaultLookahead
 from stamphunt.clock.machine import NANOSECONDS_PER_SECOND
 from stamphunt.judge.heal.checker import HealChecker
 from stamphunt.judge.heal.deadlines import Bound, compute_resolution
@@ -41,6 +42,7 @@ class ReadSchedule:
         """`interval` is the time between two passes."""
         self._checker = checker
         self._interval = interval
+        self.lookahead = FaultLookahead(checker)
         self._faulty_servers: set[int] = set()
         self._budget_time = 0  # until which the reads so far have used up the rate
         self.watches: dict[int, Watch] = {}
@@ -60,7 +62,7 @@ class ReadSchedule:
 
     def update_faults(self) -> set[int]:
         """Make the blocks of the servers that are back due, and return those that are not."""
-        faults = self._checker.state.faults.table.open_faults.values()
+        faults = self.lookahead.faults.table.open_faults.values()
         faulty = {server for item in faults for server in item.servers or ()}
         if returned := self._faulty_servers - faulty:
             blocks = self._checker.state.open_blocks
@@ -97,7 +99,7 @@ class ReadSchedule:
 
     def schedule_read(self, watch: Watch, now: int) -> bool:
         """Choose the read that follows one at `now`. Return False if that one is useless."""
-        faults, window = self._checker.state.faults, self._checker.window
+        faults, window = self.lookahead.faults, self._checker.window
         block = self._checker.state.open_blocks.get(watch.address)
         violations = self._checker.state.violations
         if not block and watch.address in violations.watched:

@@ -200,6 +200,8 @@ class ShardObserver:
     async def _run_pass(self) -> None:
         self._budget.add_work(self._consumer.work_seconds)
         self._consumer.work_seconds, started_at = 0.0, monotonic()
+        self._schedule.lookahead.apply_updates(self._sampler.fault_updates)
+        self._sampler.fault_updates = []
         clock, faulty_servers = self._clock, self._schedule.update_faults()
         batch = self._collect_blocks(clock.estimate_time(), faulty_servers)
         self._budget.add_work(monotonic() - started_at)
@@ -229,9 +231,13 @@ class ShardObserver:
     def _collect_blocks(self, now: int, faulty_servers: set[int]) -> _PassBlocks:
         schedule = self._schedule
         writes = NO_WRITES if self._new_writes.empty() else self._new_writes.get_nowait()
+        uncertain, self._sampler.uncertain_writes = self._sampler.uncertain_writes, {}
         planned = self._sampler.take_planned_writes(now)
         if not self._budget.is_exceeded():
             self._watch_unreported_writes(now)
+            for address, time in uncertain.items():  # the rule may be behind a silent host
+                if address not in schedule.watches:
+                    schedule.add_write(address, time, None)
         watches = {
             item.address: item for item in schedule.take_due_watches(now, self._ordered.position)
         }
@@ -289,15 +295,16 @@ class ShardObserver:
 
     def _take_server_samples(self, now: int, faulty_servers: set[int]) -> dict[int, Int64Array]:
         """A server's stored blocks are read after its fault, and again at the deadline."""
-        state, samples = self._checker.state, dict[int, Int64Array]()
-        self._sample_times = {key: self._sample_times.get(key, 0) for key in state.fault_heals}
-        self._pinned = {key: self._pinned[key] for key in self._pinned if key in state.fault_heals}
-        for key, heal in state.fault_heals.items():
+        lookahead, samples = self._schedule.lookahead, dict[int, Int64Array]()
+        heals = lookahead.heals
+        self._sample_times = {key: self._sample_times.get(key, 0) for key in heals}
+        self._pinned = {key: self._pinned[key] for key in self._pinned if key in heals}
+        for key, heal in heals.items():
             sample_time = self._sample_times[key]
             if key not in self._pinned:
                 self._pinned[key] = self._list_pinnable_blocks(heal.servers)
             if sample_time <= now and heal.has_ended_by(now) and self._has_stored_blocks:
-                remaining = heal.compute_deadline(state.faults, Bound.EARLIEST, now).remaining
+                remaining = heal.compute_deadline(lookahead.faults, Bound.EARLIEST, now).remaining
                 self._sample_times[key] = now + remaining if remaining > 0 else NEVER
                 pinned = np.array(self._pinned[key], np.int64)
                 for server in set(heal.servers) - faulty_servers:

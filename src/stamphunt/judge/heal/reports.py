@@ -80,7 +80,7 @@ class HealTotals:
         self.heal_histogram = HealHistogram()
 
     def add_report(self, shard: int, report: HealReport) -> None:
-        """`report` begins at `next_indexes[shard]`. After a replay or a failover, all begin again."""
+        """`report` begins at `next_indexes[shard]`. A new instance resets all of them."""
         if report.continuation_index != self._continuation_index:
             return
         if self.next_indexes[shard] and report.instance_id != self.reports[shard].instance_id:

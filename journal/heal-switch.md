@@ -1,0 +1,39 @@
+# The heal rule decides alone
+
+## The problem
+
+[The rule](heal-rule.md) ran beside the recheck queues and decided nothing. Every sampled write was read twice, and the
+queues' five confirmation rules still let an unread deadline pass.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How a violation reaches the ledger | It stays in the rule's state with a sequence number, and the coordinator polls. Reporting is idempotent | A judge event: it needs a durable cursor, and an identity that survives the replay of late outcomes. The price is a limit of 65,536 per shard. A drop before a poll makes the run `pending` |
+| Bytes | The scanner returns invalid bytes of due blocks, and the observation has them | Reading them at the report: a late heal has erased them by then. That remains the fallback beyond 4 MiB per shard |
+| Late heals of the final audit's findings | It journals them, and the rule watches them like its own | A second watcher in the coordinator. Without it, `verify` reports no `late_heal` |
+| The final audit's deadlines | `health.compute_deadline` from the query that first showed a copy, in memory | Saving that history: 455 lines, to spare a failed run one window after a restart |
+| A slow checker | It shrinks the sample, to 32 writes per pass at least | Skipping passes, as before: that skipped reads at deadlines, and counted chosen writes as unobserved |
+| What counts as slow | The judge's lag, the rule's CPU share, and a scanner's partial or late reply | A scanner's timeout: a paused scanner would shrink the sample of all servers |
+| An old stamp while a peer moves | It keeps its deadline, if its server is in every answer and the reads are under half a window apart | A new window, which lost a finding that the queues had. Zeros and torn bytes do get one |
+| A new server in an extent that lacks a copy | A new window: the extent may have been complete between two queries | Keeping the deadline if a fault caused the shortage, as before. That was a guess |
+| The scrub | It stays, and gives its differences to the observers | Only the sample of 2,048 blocks, which misses a single block that heals late |
+| Unknown and refused writes | A token bucket chooses them | All of them: a storm of timeouts opened 109,000 obligations on one shard |
+
+## Replaced tests
+
+The in-process tests of the queues moved a manual clock, which the rule's reference time does not follow. Their cases are now
+cases of the pure rule, or tests with real observers whose window never ends or whose damage lasts until it is reported.
+
+| Deleted or cut | Its cases are in |
+|---|---|
+| `audit/recheck/test_recheck_queue.py`, `test_lost_queue.py`, `test_requeued_missed_writes.py`, `test_overdue_comparison.py` | `audit/observer/test_observed_writes.py`, `test_rule_findings.py` |
+| `audit/recheck/test_heal_deadlines.py`, `test_unknown_extents.py`, `independent/recorded/test_recorded_zeros.py`, `independent/heal/test_delayed_audit_queries.py`, the in-process tests of `test_postponed_heal_deadlines.py` and `test_waivers_with_partial_evidence.py` | `judge/heal/test_block_obligations.py`, `audit/observer/test_rule_findings.py` |
+| `audit/recheck/test_silent_host.py`, `test_unread_deadlines.py`, `test_deadlines_during_outages.py` | The simulated runs of `independent/heal/` |
+| `audit/scheduler/test_heal_deadlines.py`, apart from its test of the final audit, and `test_missing_copies.py` | `judge/heal/test_violations.py`, `audit/observer/test_rule_findings.py` |
+| `audit/test_placement_history.py`, `audit/scheduler/test_placement_restarts.py`, `test_first_writes.py`, three tests of `test_moving_extents.py` | `audit/test_arrivals.py`, `MISSING_COPY_CASES`, two new tests of `test_moving_extents.py` |
+| `audit/test_counted_limits.py` | `test_obligation_beyond_the_limit_is_unobserved` |
+| `audit/recheck/test_pending_confirmations.py`, `test_only_generations_prevent_phantom_mismatches` | Nowhere: they tested deleted mechanisms. `test_concurrent_writes_cause_no_finding_without_a_heal_window` has the promise |
+
+`test_work_budget.py` now asserts the size of the sample, and not the number of passes.
+`test_table_that_never_changed_gets_no_further_heal_window` queries the placement a window before the audit, as a run does.
