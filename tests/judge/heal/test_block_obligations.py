@@ -249,6 +249,10 @@ CASES = {
         [*read_twice(12, STALE, after=None), read(20, RIGHT)],
         ["violated"],
     ),
+    "copy_heals_within_a_placement_outage": (
+        [*read_twice(12, STALE, after=None), read(13, RIGHT, after=None), read(20, RIGHT)],
+        ["violated"],
+    ),
     "move_during_a_placement_outage": (
         [*read_twice(12, STALE, after=None), read(20, RIGHT, RETURNED)],
         ["moved"],

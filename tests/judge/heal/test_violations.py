@@ -40,11 +40,12 @@ def test_timely_heal_is_timed_from_the_end_of_the_last_fault_of_its_servers():
     assert get_heal_times(log) == (1, 0, 2.5)
 
 
-def test_late_heal_is_timed_at_its_read():
+@pytest.mark.parametrize("contents", [RIGHT, (UNREADABLE, NEW, NEW)])
+def test_late_heal_is_timed_at_its_read(contents):
     log = create_violated_log()
     log.read(40, STALE)
     log.update(41)
-    log.read(44.99, RIGHT)
+    log.read(44.99, contents)
     assert get_violation(log).heal_duration == pytest.approx(40e9)
     assert get_heal_times(log) == (1, 0, 40)
 

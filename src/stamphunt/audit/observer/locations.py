@@ -1,7 +1,6 @@
 """Where an observer reads: the store's last answer about each extent, and since when it holds."""
 
 import asyncio
-import contextlib
 import itertools
 from functools import partial
 from typing import NamedTuple
@@ -76,14 +75,19 @@ class LocationTable:
             return
         addresses, self._requested[is_fresh] = np.concatenate(self._requested[is_fresh]), []
         begin, cache = self._clock.read_local_time(), self._cache
-        with contextlib.suppress(PlacementUnavailableError):
+        try:
             geometry = await cache.get_geometry()
             extents = np.unique(geometry.get_extents(addresses))
             locations = await cache.locate_extents(extents, is_fresh)
-            if geometry != self._geometry:
-                self._geometry, self._known = geometry, {}
-            is_exact = is_fresh and not (cache.has_table and cache.index.is_sample)
-            self._record_answers(extents.tolist(), locations, begin if is_exact else -1)
+        except PlacementUnavailableError:
+            if cache.has_table and cache.geometry and cache.geometry == self._geometry:
+                new = sorted({*cache.geometry.get_extents(addresses).tolist()} - self._known.keys())
+                self._record_answers(new, [cache.index.locations[item] for item in new], -1)
+            return
+        if geometry != self._geometry:
+            self._geometry, self._known = geometry, {}
+        is_exact = is_fresh and not (cache.has_table and cache.index.is_sample)
+        self._record_answers(extents.tolist(), locations, begin if is_exact else -1)
 
     def _record_answers(
         self, extents: list[int], locations: list[LocatedExtent], queried_at: int

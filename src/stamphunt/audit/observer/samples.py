@@ -1,11 +1,12 @@
 """What an observer reads for the first time: new writes, and stored blocks of each server."""
 
+import contextlib
 from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import structs
+from msgspec import DecodeError, structs
 
 from stamphunt.journal.client import HistoryLostError, JournalClient
 from stamphunt.judge.heal.deadlines import convert_seconds
@@ -99,8 +100,9 @@ class WriteSampler:
         is_update = chunk.records["kind"] == RecordKind.MESSAGE
         is_update &= chunk.records["content"] == MessageType.FAULT_UPDATE
         for index in np.flatnonzero(is_update).tolist():
-            message = decode_message(chunk.records[index:], 0, self._log_position + index)
-            self.fault_updates.append(message.decode_value(FaultUpdate))
+            with contextlib.suppress(IndexError, DecodeError):  # the chunk ends within it
+                message = decode_message(chunk.records[index:], 0, self._log_position + index)
+                self.fault_updates.append(message.decode_value(FaultUpdate))
         self._log_position += len(chunk.records)
         self._tail = records[-LOOKBACK_RECORDS:]
         start, self._start = self._start, max(self._start, self._log_position)

@@ -353,7 +353,11 @@ class ShardObserver:
         is_unsampled = ~is_stored & ~is_watched & ~is_match & is_selected
         is_unsampled &= self._random.random(len(addresses)) >= schedule.compute_missed_fraction()
         indexes = np.flatnonzero(is_listed & is_selected & ~is_unsampled)
-        after = await self._locate_again(batch, indexes[~is_match[indexes]], read_end)
+        open_blocks, needs_query = self._checker.state.open_blocks, ~is_match
+        for index, address in enumerate(addresses[is_watched].tolist()):
+            if (block := open_blocks.get(address)) and block.awaits_query():
+                needs_query[index] = True
+        after = await self._locate_again(batch, indexes[needs_query[indexes]], read_end)
         former_servers = {
             address: server
             for server, sample in batch.server_samples.items()

@@ -259,6 +259,8 @@ class HealChecker:
         if previous and is_match:
             previous.record_location(found, position, is_recent=False)
             is_overwritten = changed > previous.changed_position
+            if previous.awaits_query() and not is_overwritten:
+                return
             previous.is_unfenced |= bool(history.flags & UNFENCED_UNKNOWN) and not is_overwritten
             self._close_block(
                 previous, changed if is_overwritten else read.end.time, is_overwritten
@@ -321,6 +323,9 @@ class HealChecker:
         """A write, or the recovery from another fault, can repair a copy that would never heal."""
         faults, violation = self.state.faults, self.state.violations.by_address[found.address]
         is_written = history.flags or history.changed_position > violation.position
+        read_contents = {found.get_content(server) for server in found.list_read_servers()}
+        if {*violation.wrong_servers} <= {*found.list_read_servers()}:  # a peer may be unread
+            is_match = len(read_contents) == 1 and read_contents <= {*history.stamps}
         if violation.lacks_copy:
             assert self.state.period is not None
             is_written, is_match = (

@@ -106,6 +106,13 @@ class BlockObligation(Struct, array_like=True):
         """Whether a read has found a copy wrong, absent or unreadable."""
         return self.read_at > 0
 
+    def awaits_query(self) -> bool:
+        """Return whether only a placement query with the same version is missing for a proof."""
+        return bool(self.location and self.location.version) and any(
+            read.is_repeated and not read.is_located and read.content > ZEROS
+            for read in self.wrong_reads
+        )
+
     def list_pending_servers(self) -> list[int]:
         """Return those whose copy the last read did not find right, and NO_SERVER if one lacks."""
         servers = self.location.servers if self.location else ()
