@@ -22,6 +22,7 @@ from stamphunt.audit.scheduler.progress import BlockCounts
 from stamphunt.audit.scheduler.worker_pool import WorkerPool
 from stamphunt.audit.scope import Ranges
 from stamphunt.audit.scrub import Scrubber
+from stamphunt.audit.table_digest import track_table_changes
 from stamphunt.audit.worker.judges import Judges
 from stamphunt.findings.collector import FindingCollector
 from stamphunt.judge.client import HistoryClient
@@ -121,6 +122,8 @@ class Auditor:
         """Report the heal rule's violations, and release healed servers, until cancelled."""
         cache = self._environment.locator.cache
         coroutines: list[Coroutine[Any, Any, None]] = [self._release_servers(), cache.follow()]
+        if self._is_durable:
+            coroutines.append(track_table_changes(self._environment.context, cache))
         if self._has_observers:
             scrubber = Scrubber(self._environment, self._recoveries, self._heals)
             coroutines += [self._heals.run(), scrubber.run(is_loading)]
