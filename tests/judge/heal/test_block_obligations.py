@@ -18,6 +18,7 @@ TORN, CORRUPT, OTHER_CORRUPT, MISDIRECTED = (
     )
 )
 RIGHT, STALE, ZEROED = (NEW, NEW, NEW), (NEW, NEW, OLD), (NEW, NEW, ZEROS)
+UNREAD = (UNREADABLE,) * 3
 MOVED = LocatedExtent((0, 1, 3), version=2)
 RETURNED = LocatedExtent((0, 1, 2), version=3)
 UNVERSIONED = LocatedExtent((0, 1, 2))
@@ -39,6 +40,10 @@ def set_state(seconds, stamps, flags=0):
 
 def fault(*arguments, **fields):
     return lambda log: log.fault(*arguments, **fields)
+
+
+def skip(seconds):
+    return lambda log: log.observe(seconds, skipped=[ADDRESS])
 
 
 def stall(*arguments):
@@ -74,6 +79,10 @@ CASES = {
     "surplus_copy": (read_twice(12, (*RIGHT, OLD), LocatedExtent((0, 1, 2, 3))), ["violated"]),
     "unread_peer_hides_nothing": (read_twice(11.1, (UNREADABLE, NEW, OLD)), ["violated"]),
     "unread_copy_is_not_met": (read_twice(11.1, (NEW, NEW, UNREADABLE)), ["not_read"]),
+    # A scanner answers, but has no time for the block.
+    "skipped_in_time": ([read(2, UNREAD), skip(7)], []),
+    "skipped_after_the_deadline": ([read(2, UNREAD), skip(12)], ["not_read"]),
+    "skipped_after_a_wrong_read": ([read(2, STALE), skip(7)], ["not_read"]),
     # Varying bytes.
     "varying_corrupt_bytes": (
         [read(11.1, (NEW, NEW, CORRUPT)), read(11.2, (NEW, NEW, OTHER_CORRUPT))],

@@ -26,7 +26,9 @@ logger = logging.getLogger(__name__)
 _CALL_TIMEOUT_SECONDS = 3.0
 _MAX_READ_SECONDS = 0.5  # of one call's thread in the scanner
 _SLOW_CALL_SECONDS = 1.0
-_MAX_CALLS_PER_SERVER = 8  # of this process, so that a hung disk takes few of those threads
+_SILENT_SECONDS = 2.0  # without a reply to any call
+# Of this process, without and with `may_flush`, so that a slow disk takes few of those threads.
+_MAX_CALLS_PER_SERVER = 6, 3
 _MAX_RANGE_BYTES = 1 << 20
 
 
@@ -36,6 +38,7 @@ class CopyReads(NamedTuple):
     servers: Int64Array  # padded with NO_SERVER
     contents: Int64Array  # UNREADABLE until the server's call has returned it
     is_excluded: BoolArray  # the copy is not read, because its server has a fault
+    is_skipped: BoolArray  # its scanner answers, but has had no time for it
     calls: dict[asyncio.Task[None], int]  # with the server of each
     invalid_bytes: dict[int, dict[int, bytes]]  # by address and server
 
@@ -62,27 +65,30 @@ class ScannerReader:
         self._placement = get_placement_cache(context)
         self._registry = context.get_singleton(PlacementClient).registry
         self._range_blocks = max(_MAX_RANGE_BYTES // context.spec.layout.block_size, 1)
-        self._calls: dict[int, set[asyncio.Task[None]]] = {}  # the running ones, by server
+        self._calls: dict[int, set[asyncio.Task[None]]] = {}  # the running ones, by group
+        self._unanswered_since: dict[int, float] = {}  # by server
 
     def start_reads(
         self,
         addresses: Int64Array,
         locations: Locations,
         is_due: BoolArray,
+        may_flush: BoolArray,
         faulty_servers: Collection[int],
     ) -> CopyReads:
-        """Only a block that `is_due` is read on `faulty_servers`, or past the page cache.
+        """Only a block that `is_due` is read on `faulty_servers`. `may_flush` allows a direct read.
 
-        A direct read writes dirty pages back, which would hide a missing fsync.
+        That writes dirty pages back, which would hide a missing fsync.
         """
         extents = [item.location for item in locations.extents]
         servers = locations.build_server_matrix()
         width = servers.shape[1]
         is_excluded = np.isin(servers, [*faulty_servers]) & ~is_due[:, None]
-        reads = CopyReads(servers, np.full_like(servers, UNREADABLE), is_excluded, {}, {})
+        contents = np.full_like(servers, UNREADABLE)
+        reads = CopyReads(servers, contents, is_excluded, np.zeros_like(is_excluded), {}, {})
         # Cells are indexes into the flattened arrays, here grouped by call.
         cells = np.flatnonzero((servers != NO_SERVER) & ~is_excluded)
-        groups = 2 * servers.ravel()[cells] + is_due[cells // width]
+        groups = 2 * servers.ravel()[cells] + may_flush[cells // width]
         order = np.argsort(groups, kind="stable")
         cells, groups = cells[order], groups[order]
         cell_addresses, extent_blocks = addresses[cells // width], self._placement.index.geometry[0]
@@ -95,7 +101,7 @@ class ScannerReader:
         bounds = [*np.flatnonzero(is_first[starts]).tolist(), len(starts)]
         for ranges in map(slice, bounds, bounds[1:]):
             first_cells = starts[ranges]
-            server, may_flush = divmod(groups.item(first_cells[0]), 2)
+            server, is_flushing = divmod(group := groups.item(first_cells[0]), 2)
             keys = locations.indexes[cells[first_cells] // width].tolist() if has_keys else []
             request = CachedReadRequest(
                 server,
@@ -104,10 +110,14 @@ class ScannerReader:
                 [extents[index].key for index in keys],
                 extent_blocks,
                 _MAX_READ_SECONDS,
-                bool(may_flush),
+                bool(is_flushing),
             )
-            if len(running := self._calls.setdefault(server, set())) < _MAX_CALLS_PER_SERVER:
-                own_cells = cells[first_cells[0] : first_cells[-1] + request.counts[-1]]
+            own_cells = cells[first_cells[0] : first_cells[-1] + request.counts[-1]]
+            now, running = time.monotonic(), self._calls.setdefault(group, set())
+            unanswered_since = self._unanswered_since.setdefault(server, now)
+            if len(running) >= _MAX_CALLS_PER_SERVER[is_flushing]:
+                reads.is_skipped.put(own_cells, now < unanswered_since + _SILENT_SECONDS)
+            else:
                 call = asyncio.create_task(self._call_scanner(request, reads, own_cells))
                 call.add_done_callback(running.discard)
                 running.add(call)
@@ -128,6 +138,8 @@ class ScannerReader:
         except RpcError as error:
             logger.debug("cannot read server=%d: %s", request.server_index, error)
             return
+        self._unanswered_since.pop(request.server_index, None)
+        reads.is_skipped.put(cells[len(found.contents) :], True)
         reads.contents.put(cells[: len(found.contents)], found.contents)
         for address, data in found.invalid_bytes.items():
             reads.invalid_bytes.setdefault(address, {})[request.server_index] = data

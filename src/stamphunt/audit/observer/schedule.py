@@ -33,6 +33,7 @@ class Watch:
     last: BlockObservation | None = None
     is_matched: bool = False
     is_due: bool = False  # its deadline may have passed
+    may_flush: bool = False  # half of its window has passed
     is_urgent: bool = True  # it is read, with a fresh location, even during a fault
     is_reread: bool = False  # the next read follows the last one at once
 
@@ -82,7 +83,12 @@ class ReadSchedule:
             watches[address] = Watch(address, start, recorded_at=0)
         due = [watch for watch in watches.values() if watch.due_at <= now]
         self._budget_time = max(self._budget_time, now - _MAX_BLOCKS_PER_PASS * _BLOCK_INTERVAL)
-        for watch in sorted(due, key=lambda item: (item.address in violated, item.due_at)):
+
+        def get_priority(watch: Watch) -> tuple[bool, bool, int]:
+            block = blocks.get(watch.address)
+            return watch.address in violated, not (block and block.suspects), watch.due_at
+
+        for watch in sorted(due, key=get_priority):
             if self._budget_time >= now:
                 break
             is_judged = watch.recorded_at < judged_position
@@ -105,7 +111,7 @@ class ReadSchedule:
         if not block and watch.address in violations.watched:
             age = now - violations.by_address[watch.address].position
             watch.due_at = now + min(age, window, 4 * _MAX_LATE_HEAL_DELAY) // _READS_PER_WINDOW
-            watch.is_due = True
+            watch.is_due = watch.may_flush = True
             return True
         servers = block.servers if block else watch.last.location.servers if watch.last else ()
         since = (
@@ -113,7 +119,7 @@ class ReadSchedule:
         )
         start = min(block.start if block else watch.start, since, watch.unread_since)
         remaining = faults.compute_deadline(Bound.EARLIEST, start, window, servers, now).remaining
-        watch.is_due = remaining <= 0
+        watch.is_due, watch.may_flush = remaining <= 0, remaining <= window // 2
         delay = min(abs(window - remaining) // 3, remaining) if remaining > 0 else -remaining // 4
         if block and since < NEVER and -remaining > compute_resolution(window):
             scope = None if NO_SERVER in block.suspects else servers

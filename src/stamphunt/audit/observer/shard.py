@@ -210,16 +210,20 @@ class ShardObserver:
         locations = await self._locations.locate_blocks(batch.addresses, self._wait_seconds)
         if not locations.is_complete():
             locations = await self._locations.locate_blocks(batch.addresses, self._query_timeout)
-        is_due = np.zeros(len(batch.addresses), np.bool_)
+        is_due, may_flush = np.zeros((2, len(batch.addresses)), np.bool_)
+        may_flush[: len(batch.watches)] = [watch.may_flush for watch in batch.watches]
         is_due[: len(batch.watches)] = [watch.is_due for watch in batch.watches]
         begin = clock.estimate_time(), clock.read_local_time()
-        reads = self._reader.start_reads(batch.addresses, locations, is_due, faulty_servers)
+        reads = self._reader.start_reads(
+            batch.addresses, locations, is_due, may_flush, faulty_servers
+        )
         if reads.calls:
             await asyncio.wait(reads.calls, timeout=self._wait_seconds)
         is_waiting = reads.select_waiting()
         # Other blocks are journaled with what has arrived, and once more with the rest.
         is_deferred = is_waiting & (batch.write_times != NEVER)
-        is_deferred[: len(batch.watches)] = False
+        is_unread = is_waiting & (reads.contents == UNREADABLE).all(axis=1)
+        is_deferred[: len(batch.watches)] = is_unread[: len(batch.watches)]
         await self._record_reads(batch, locations, reads, begin, ~is_deferred)
         if is_waiting.any():
             await asyncio.wait(reads.calls)
@@ -349,9 +353,16 @@ class ShardObserver:
         )
         is_selected = is_selected & ~(is_explained & (batch.planned_stamps != MISSING))
         # The rule needs the servers of a late block, because their faults may extend its deadline.
-        is_listed = is_watched | ~is_match | (batch.write_times < end.time - self._checker.window)
+        is_late = batch.write_times < end.time - self._checker.window
+        is_listed = is_watched | ~is_match | is_late
         is_unsampled = ~is_stored & ~is_watched & ~is_match & is_selected
         is_unsampled &= self._random.random(len(addresses)) >= schedule.compute_missed_fraction()
+        # The sample leaves out what an answering scanner has no time for, unless a copy is wrong.
+        is_skipped = reads.is_skipped.any(axis=1) & is_selected & ~is_late
+        is_skipped &= ((reads.contents == expected[0]) | (reads.contents == UNREADABLE)).all(axis=1)
+        is_unsampled |= is_skipped & ~is_watched
+        watches = zip(batch.watches, is_skipped.tolist(), strict=False)
+        skipped = [watch.address for watch, flag in watches if flag and watch.may_flush]
         indexes = np.flatnonzero(is_listed & is_selected & ~is_unsampled)
         open_blocks, needs_query = self._checker.state.open_blocks, ~is_match
         for index, address in enumerate(addresses[is_watched].tolist()):
@@ -402,7 +413,9 @@ class ShardObserver:
             server: int(has_data[np.isin(addresses, sample)].sum())
             for server, sample in batch.server_samples.items()
         }
-        record = ReplicaObservation(begin, end, blocks, summary, match_counts, clock.epoch_change)
+        record = ReplicaObservation(
+            begin, end, blocks, summary, match_counts, clock.epoch_change, skipped
+        )
         message = encode_message(MessageType.OBSERVATION, record, end.time)
         await self._journal.append(self._shard, message)
 

@@ -180,9 +180,19 @@ class HealChecker:
         for block, block_state in zip(read.blocks, states, strict=True):
             self._apply_block(read, block, block_state, position)
         state.unread_writes = bytearray(self._apply_summary(read, writes[~is_listed]).tobytes())
+        for address in read.skipped:
+            self._remove_from_sample(address, read.begin)
         for server, match_count in read.server_samples.items():
             for heal in self._heals_by_server.get(server, ()):
                 heal.record_sample(read.begin, read.end.time, match_count)
+
+    def _remove_from_sample(self, address: int, now: int) -> None:
+        """A block stays in it once a read has found it wrong, or nobody has tried one in time."""
+        state, block = self.state, self.state.open_blocks.get(address)
+        if block and not (block.suspects or block.wrong_reads or block.was_overdue):
+            remaining = block.compute_deadline(state.faults, self.window, now).remaining
+            if remaining >= -compute_resolution(self.window):
+                del state.open_blocks[address]
 
     def _apply_summary(self, read: ReplicaObservation, writes: RecordArray) -> RecordArray:
         """Return the `writes` that stay unread."""

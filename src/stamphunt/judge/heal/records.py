@@ -84,3 +84,4 @@ class ReplicaObservation(Struct, frozen=True, array_like=True):
     # By server whose stored blocks were sampled after a fault: how many of them matched.
     server_samples: dict[int, int] = {}
     epoch_change: EpochChange | None = None  # the latest one
+    skipped: list[int] = []  # blocks that an answering scanner had no time for
