@@ -6,7 +6,6 @@ from functools import partial
 import pytest
 
 from stamphunt.audit.scheduler.comparator import Comparator
-from tests.coordinator.test_simulated_known_limits import mark_open_defect
 from tests.independent.heal.test_temporary_replica_states import SparseLoadCase
 from tests.support.simulation.whole_run.cases import (
     DATA_SERVERS,
@@ -107,7 +106,6 @@ def test_comparison_that_outlasts_a_placement_outage_allows_for_a_returning_copy
 
 # A copy moves away and back between two placement queries, and is filled after the second.
 @pytest.mark.slow
-@mark_open_defect("a new version on the same servers gets no heal window")
 def test_copy_that_returns_between_two_queries_has_a_heal_window():
     behavior = StoreBehavior("chunks", lag_seconds=0.8 * HEAL_WINDOW)
     variant = partial(replace_moves, return_empty_copy)

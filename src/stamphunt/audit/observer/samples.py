@@ -27,7 +27,7 @@ from stamphunt.model.timing import MIN_PLAN_SECONDS
 _BLOCKS_PER_SECOND = 2000
 _BYTES_PER_SECOND = 32 << 20
 _MAX_WRITES_PER_PASS = 8192
-_MIN_WRITES_PER_PASS = 32  # however slow the checker is
+_MAX_UNCERTAIN_WRITES = 32  # of one pass
 _MAX_LATE_WRITES = 512  # of one pass; each needs a record of its own
 _MIN_BUDGET_SECONDS = 0.25
 _STORED_BLOCKS_PER_SERVER = 2048  # of all shards
@@ -89,8 +89,10 @@ class WriteSampler:
             stamps.update(zip(addresses.tolist(), operations.tolist(), strict=True))
         return stamps
 
-    async def read_writes(self, get_time: Callable[[], int], fraction: float) -> NewWrites:
-        """Return the writes since the last call. `fraction` scales the size of the sample."""
+    async def read_writes(
+        self, get_time: Callable[[], int], fraction: float, min_count: float
+    ) -> NewWrites:
+        """Return the writes since the last call. `fraction` scales the sample, to `min_count`."""
         try:
             chunk = await self._journal.read(self._shard, self._log_position)
         except HistoryLostError as error:
@@ -113,7 +115,7 @@ class WriteSampler:
             self._sample_intents(entries[entries["kind"] == RecordKind.WRITE_INTENT], now, fraction)
         kinds = entries["kind"]
         is_uncertain = (kinds > RecordKind.WRITE_ACKNOWLEDGED) & (kinds <= RecordKind.WRITE_FENCED)
-        uncertain = entries[is_uncertain][:_MIN_WRITES_PER_PASS]
+        uncertain = entries[is_uncertain][:_MAX_UNCERTAIN_WRITES]
         addresses = expand_ranges(uncertain["address"], uncertain["count"].astype(np.int64))
         self.uncertain_writes |= dict.fromkeys(addresses[:_MAX_LATE_WRITES].tolist(), now)
         entries = entries[kinds == RecordKind.WRITE_ACKNOWLEDGED][::-1]
@@ -127,7 +129,7 @@ class WriteSampler:
         owners = np.repeat(np.arange(len(entries)), counts)[indexes]
         seconds = max(np.ptp(times) / convert_seconds(1), _MIN_BUDGET_SECONDS)
         budget = min(self._rate * seconds, _MAX_WRITES_PER_PASS)
-        budget = min(budget, max(min(budget, len(addresses)) * fraction, _MIN_WRITES_PER_PASS))
+        budget = min(budget, max(min(budget, len(addresses)) * fraction, min_count))
         summary = MatchSummary(start, self._log_position, min(float(budget) / len(addresses), 1.0))
         is_sampled = summary.select_sampled(addresses)
         is_late = is_sampled & (times[owners] < now - self._window)

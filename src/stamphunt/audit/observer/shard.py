@@ -163,8 +163,8 @@ class ShardObserver:
         seconds = len(spec.server_names) * spec.layout.shard_count / _MAX_CALLS_PER_SECOND
         seconds = max(min(seconds, self._window_seconds / 4), self._interval * 0.9)
         while True:
-            fraction = self._budget.update_fraction()
-            writes = await self._sampler.read_writes(self._clock.estimate_time, fraction)
+            size = self._budget.update_fraction(), self._budget.min_count
+            writes = await self._sampler.read_writes(self._clock.estimate_time, *size)
             if writes.summary:
                 await self._new_writes.put(writes)
                 self._wake_up.set()

@@ -11,7 +11,7 @@ from stamphunt.judge.ordering import hash_table, ingestion, operations, sorting,
 from stamphunt.judge.ordering.batch_format import MAX_BATCH_ENTRIES, view_log
 from stamphunt.judge.ordering.corrections import EventCorrections
 from stamphunt.judge.ordering.entries import ENTRY_DTYPE
-from stamphunt.judge.ordering.rows import concatenate_rows, decode_rows, resize_rows, select_rows
+from stamphunt.judge.ordering.rows import concatenate_rows, decode_rows, resize_rows
 from stamphunt.judge.ordering.sorting import OrderedRecords
 from stamphunt.judge.ordering.stage_state import StageArrays
 from stamphunt.judge.protocol import OrderingStatus
@@ -205,12 +205,6 @@ class OrderingStage:
     def get_open_writers(self) -> Int64Array:
         """Return the writers with a write that has an intent and no outcome."""
         return np.sort(self._arrays.writers["key"][self._arrays.open_write_counts > 0])
-
-    def list_waiting_acknowledgements(self, position: int) -> RecordArray:
-        """Return the rows of EVENT_DTYPE for unreleased acknowledgements before `position`."""
-        events = self._arrays.events[: self._get_total("event_count") * (self.position < position)]
-        mask = events["kind"] == RecordKind.WRITE_ACKNOWLEDGED.value
-        return select_rows(events, mask & (events["sort_key"] >> 1 < position))
 
     def list_unreported_writes(self, position: int) -> RecordArray:
         """Return the rows of OPERATION_DTYPE for the writes without an outcome of silent hosts.
