@@ -46,7 +46,7 @@ _VIOLATIONS_PER_MESSAGE = 1024
 
 
 @dataclass
-class _Shard:
+class _FollowedShard:
     status: ObserverStatus | None = None
     next_sequence: int = 0
     backlog: Backlog = field(default_factory=Backlog)
@@ -61,7 +61,7 @@ class HealFollower:
         self._faults = environment.faults
         self._spec = spec = environment.context.spec
         self._clock = ClockClient(environment.context, NO_CLOCK)
-        self._shards = [_Shard() for _ in range(spec.layout.shard_count)]
+        self._shards = [_FollowedShard() for _ in range(spec.layout.shard_count)]
         self._missing_copies = MissingCopyReporter(
             spec, environment.judges, environment.locator, environment.reporter
         )
