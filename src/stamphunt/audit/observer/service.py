@@ -3,7 +3,6 @@
 import asyncio
 import logging
 from collections import Counter
-from typing import NoReturn
 
 import numpy as np
 
@@ -19,7 +18,6 @@ from stamphunt.audit.observer.protocol import (
 from stamphunt.audit.observer.reader import ScannerReader
 from stamphunt.audit.observer.shard import ObserverServices, ShardObserver
 from stamphunt.judge.heal.backlog import HealBacklog, compute_backlog
-from stamphunt.judge.heal.consumer import HealConsumer
 from stamphunt.judge.heal.holds import HoldPolicy
 from stamphunt.judge.server_blocks import LIST_SERVER_BLOCKS, MAX_SERVER_BLOCKS
 from stamphunt.judge.service import JudgeService
@@ -48,17 +46,17 @@ class ObserverService:
     async def run(self) -> None:
         if self._context.is_verify:
             return
-        tasks: dict[tuple[int, ShardState, HealConsumer], asyncio.Task[None]] = {}
+        tasks: dict[tuple[int, ShardState], asyncio.Task[None]] = {}
         services = None
         async with asyncio.TaskGroup() as group:
             while True:
                 await asyncio.sleep(_POLL_SECONDS)
                 served = [
-                    (shard, state, state.heal)
+                    (shard, state)
                     for shard, state in self._judges.list_served_states()
                     if self._has_period(state) and state.heal.checker.is_observing
                 ]
-                for key in [key for key in tasks if key not in served]:
+                for key in [key for key in tasks if key not in served or tasks[key].done()]:
                     tasks.pop(key).cancel()
                     self._observers.pop(key[0], None)
                 if served and services is None:
@@ -66,7 +64,7 @@ class ObserverService:
                     group.create_task(services.clock.run())
                 for key in served:
                     if key not in tasks and services and services.clock.is_synchronized:
-                        tasks[key] = group.create_task(self._observe_shard(services, *key[:2]))
+                        tasks[key] = group.create_task(self._observe_shard(services, *key))
 
     def _has_period(self, state: ShardState) -> bool:
         period, spec = state.heal.checker.state.period, self._context.spec
@@ -82,14 +80,14 @@ class ObserverService:
 
     async def _observe_shard(
         self, services: ObserverServices, shard: int, state: ShardState
-    ) -> NoReturn:
-        while True:
-            try:
-                self._observers[shard] = ShardObserver(services, shard, state)
-                await self._observers[shard].run()
-            except Exception:
-                logger.exception("the observer of shard %d has failed", shard)
-            await asyncio.sleep(_RETRY_SECONDS)
+    ) -> None:
+        """`run` starts it again. A loop here would outlast a cancellation that meets an error."""
+        try:
+            self._observers[shard] = ShardObserver(services, shard, state)
+            await self._observers[shard].run()
+        except Exception:
+            logger.exception("the observer of shard %d has failed", shard)
+        await asyncio.sleep(_RETRY_SECONDS)
 
     async def _poll_shard(self, request: ObserverRequest) -> ObserverStatus:
         shard_state = await self._judges.get_state(request.shard)
