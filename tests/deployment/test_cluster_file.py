@@ -95,6 +95,16 @@ def test_validate_checks_the_cluster_and_sizes_each_machine(tmp_path):
     assert refusal.returncode == 2 and "cluster.toml: checker.node_count = 12" in refusal.stderr
 
 
+def test_node_reads_the_host_configuration_that_the_cluster_file_names(tmp_path):
+    listed, given = tmp_path / "listed.toml", tmp_path / "given.toml"
+    machines = [{"name": "m0", "host_config": str(listed)}]
+    path = write_cluster(tmp_path, etcd=["http://127.0.0.1:1"], machines=machines)
+    generate_credentials(path)
+    for options, absent in ((), listed), (("--host-config", given), given):
+        result = run_command("node", path, "m0", *options)
+        assert result.returncode == 2 and str(absent) in result.stderr, result.stderr
+
+
 def test_credentials_are_private_and_never_overwritten(tmp_path):
     path = write_cluster(tmp_path)
     directory = generate_credentials(path)

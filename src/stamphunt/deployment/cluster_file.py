@@ -30,7 +30,7 @@ class Machine(Section, frozen=True, kw_only=True):
     roles: list[Literal["checker", "client", "server"]] = []
     servers: list[str] = []  # of a store that stamphunt does not run: the servers on this machine
     metadata: list[str] = []  # likewise: the names of the [metadata] tables in its host file
-    host_config: str = ""  # the path on that machine, which the launcher passes to its node
+    host_config: str = ""  # the path on that machine; `node --host-config` overrides it
 
 
 class CoordinatorMachine(Section, frozen=True, kw_only=True):

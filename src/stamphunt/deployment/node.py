@@ -64,7 +64,8 @@ def run_node(
     if machine_name not in names:
         raise ConfigurationError(f"{cluster_file} has no machine {machine_name!r}; it has {names}")
     cluster.load_credentials()
-    config = load_host_config(host_config)
+    listed_path = cluster.machines[names.index(machine_name)].host_config
+    config = load_host_config(host_config or (Path(listed_path) if listed_path else None))
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {machine_name}: %(message)s")
     if not is_launched:
         _serve_runs(cluster, machine_name, config, partial(_wait_for_input, stop_on_end_of_input))
