@@ -142,32 +142,51 @@ class Auditor:
         """
         self._final = self._create_final_audit(self._is_durable)
         await self._run_with_watches(self._final.run(is_settled))
-        self._audited_fault_times = self._get_fault_times()
+        self._audited_fault_times = self.get_fault_times()
+
+    async def restore_final_audit(self, checkpoint_name: str = "") -> bool:
+        """Adopt an audit that an earlier coordinator has completed since the store's last fault.
+
+        Return False if its checkpoints are incomplete.
+        """
+        audit = self._create_final_audit(True, checkpoint_name=checkpoint_name)
+        fault_times = self.get_fault_times()
+        if is_restored := await audit.restore_result():
+            self._final, self._repetition, self._audited_fault_times = audit, None, fault_times
+        return is_restored
 
     async def audit_probed_ranges(self, ranges: Ranges) -> None:
         """Call after the closing probes. Only a mismatch waits for their heal window."""
         self._probe_audit = self._create_final_audit(False, ranges)
         await self._run_with_watches(self._probe_audit.run(is_settled=False))
 
-    async def repeat_final_audit(self) -> None:
-        """Call after the last access to the store, and again after each later fault."""
+    async def repeat_final_audit(self, checkpoint_name: str = "") -> None:
+        """Call after the last access to the store, and again after each later fault.
+
+        With `checkpoint_name`, it continues an earlier coordinator's repetition of that name.
+        """
         previous = self._repetition or self._final
-        self._audited_fault_times = self._get_fault_times()
-        self._repetition = self._create_final_audit(False, previous=previous)
+        self._audited_fault_times = self.get_fault_times()
+        self._repetition = self._create_final_audit(
+            bool(checkpoint_name), None, previous, checkpoint_name
+        )
         await self._run_with_watches(self._repetition.run(is_settled=False))
 
-    async def restart_final_audit(self, wait_until_settled: Coroutine[Any, Any, None]) -> None:
+    async def restart_final_audit(
+        self, wait_until_settled: Coroutine[Any, Any, None], checkpoint_name: str = ""
+    ) -> None:
         """Audit all blocks from the start, one heal window after `wait_until_settled` returns.
 
         `repeat_final_audit` must follow, as after `run_final`.
         """
         await self._run_with_watches(wait_until_settled)
-        self._final, self._repetition = self._create_final_audit(False), None
+        self._final = self._create_final_audit(bool(checkpoint_name), None, None, checkpoint_name)
+        self._repetition = None
         await self._run_with_watches(self._final.run(is_settled=False))
 
     def has_unaudited_fault(self) -> bool:
         """Return whether a fault of the store calls for `repeat_final_audit`."""
-        return self._audited_fault_times not in (None, self._get_fault_times())
+        return self._audited_fault_times not in (None, self.get_fault_times())
 
     def get_progress(self) -> AuditProgress:
         statistics = self._environment.workers.statistics
@@ -210,15 +229,21 @@ class Auditor:
         progress.replica_blocks_pending = max(progress.replica_blocks_pending, blocked_count)
         return progress
 
-    def _get_fault_times(self) -> tuple[float, float]:
+    def get_fault_times(self) -> tuple[float, float]:
         health = self._faults.health
         return health.get_last_fault_begin(None), health.get_last_fault_end(None)
 
     def _create_final_audit(
-        self, is_durable: bool, ranges: Ranges | None = None, previous: FinalAudit | None = None
+        self,
+        is_durable: bool,
+        ranges: Ranges | None = None,
+        previous: FinalAudit | None = None,
+        checkpoint_name: str = "",
     ) -> FinalAudit:
         services = self._comparator, self._heals
-        return FinalAudit(self._environment, *services, is_durable, ranges, previous)
+        return FinalAudit(
+            self._environment, *services, is_durable, ranges, previous, checkpoint_name
+        )
 
     async def _run_with_watches(self, coroutine: Coroutine[Any, Any, None]) -> None:
         async with asyncio.TaskGroup() as group:

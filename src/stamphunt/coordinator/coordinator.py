@@ -48,11 +48,13 @@ class Coordinator:
         is_verify: bool,
         shared_files: SharedFiles | None = None,
         is_takeover: bool = False,
+        session: bytes = b"",
     ) -> None:
         """A cluster's run has `shared_files`. `is_takeover` follows another machine's term."""
         self._context = context
         self._shared_files = shared_files
         self._is_takeover = is_takeover
+        self._session = b"" if is_verify else session
         self._is_verify = is_verify
         self._files = ResultFiles(context.machine_directory, is_verify)
         self._timeline = Timeline(context)
@@ -118,7 +120,9 @@ class Coordinator:
             announce_end_of_load(context, self._timeline)
         evidence = EvidenceCollector(components, machine, self._updater.updates)
         self._publisher = Publisher(components, machine, evidence, self._files, self._shared_files)
-        self._runner = StepRunner(components, machine, evidence, self._publisher, is_store_settled)
+        self._runner = StepRunner(
+            components, machine, evidence, self._publisher, is_store_settled, self._session
+        )
         self._updater.accept_requests(machine, components.monitor)
         self._is_loaded.set()
 

@@ -8,7 +8,7 @@ from msgspec import structs
 
 from stamphunt.agent.protocol import MAX_UNNOTICED_OUTAGE_SECONDS
 from stamphunt.archive.script_logs import save_script_log
-from stamphunt.audit.files.auditor import ScriptShardAuditor
+from stamphunt.audit.files.auditor import ScriptAuditRecord, ScriptShardAuditor
 from stamphunt.audit.files.environment import FileAuditEnvironment
 from stamphunt.audit.files.read_back import ReadBackResolver
 from stamphunt.audit.files.recheck import ScriptRecheckQueue
@@ -194,6 +194,21 @@ class ScriptedFiles:
             self._is_auditing = False
             self._queue.cancel_rechecks()
         self.final_evidence = self.get_evidence()
+
+    def get_audit_records(self) -> dict[int, ScriptAuditRecord]:
+        """The copies that the queue has compared again count for the first shard."""
+        records = {shard: item.get_audit_record() for shard, item in self._auditors.items()}
+        for record in list(records.values())[:1]:
+            retried = FileEvidence(copies_audited=self._queue.retried_copy_count)
+            record.evidence = record.evidence.merge_evidence(retried)
+        return records
+
+    async def restore_audit(self, records: dict[int, ScriptAuditRecord]) -> None:
+        """Call it instead of `audit_files`, with an earlier coordinator's `get_audit_records`."""
+        if self._auditors:
+            await gather_results(self._auditors[key].restore_audit(records[key]) for key in records)
+            self._queue.begin_final_audit()
+            self.final_evidence = self.get_evidence()
 
     async def compare_copies_again(self) -> None:
         """Call it after `audit_files`, and after the last access to the store."""

@@ -11,6 +11,7 @@ from stamphunt.archive.saving import HistorySaver
 from stamphunt.archive.service import ArchiveError
 from stamphunt.audit.timeouts import MAX_FAULT_RESTARTS
 from stamphunt.coordinator.accounting import count_journaled_outcomes
+from stamphunt.coordinator.closing_progress import ClosingProgress
 from stamphunt.coordinator.components import Components
 from stamphunt.coordinator.evidence import EvidenceCollector
 from stamphunt.coordinator.final_reads import FinalReads
@@ -60,6 +61,7 @@ class StepRunner:
         evidence: EvidenceCollector,
         publisher: Publisher,
         is_store_settled: bool,
+        session: bytes,
     ) -> None:
         """`is_store_settled` says that a heal window has passed since the last write."""
         self._is_store_settled = is_store_settled
@@ -78,6 +80,7 @@ class StepRunner:
         service_monitor = components.watchdog.service_monitor
         components.auditor.is_checker_unavailable = lambda: bool(service_monitor.wait_description)
         self._probe_file_audit.is_checker_unavailable = components.auditor.is_checker_unavailable
+        self._closing = ClosingProgress(components, machine.state, session)
         self._audit_started = asyncio.Event()
         self._audit_ended = asyncio.Event()
         self._audit_wait = ""  # what the step JUDGE or JUDGE_PROBES waits for, besides the judges
@@ -148,7 +151,10 @@ class StepRunner:
                 async with run_in_background(self._inject_faults("final_audit")):
                     await self._audit_ended.wait()
                 self._evidence.record_audit()
-                await components.files.audit_files()
+                if not self._closing.is_restored:
+                    await components.files.audit_files()
+                if self._evidence.is_audited() and components.files.is_audited():
+                    await self._closing.record_audit()
                 if self._machine.job == "run":
                     await self._record_complete_audit()
             case Step.JUDGE | Step.JUDGE_PROBES:
@@ -194,8 +200,10 @@ class StepRunner:
                 is_settled = self._is_store_settled and not await probed.load_value()
                 await self._update_killed_call_deadline()
                 components.collector.audit_stage = AuditStage.FINAL_AUDIT
+                is_restored = await self._closing.restore_audit()
                 self._audit_started.set()
-                await components.auditor.run_final(is_settled)
+                if not is_restored:
+                    await components.auditor.run_final(is_settled)
                 self._audit_ended.set()
 
     def get_progress(self, step: Step) -> StepProgress:
@@ -294,6 +302,9 @@ class StepRunner:
     async def _probe_store(self) -> None:
         """Leave the damage of a failed run as it is, so that it can be inspected."""
         components = self._components
+        if probes := self._closing.probes:
+            self._evidence.record_probes(probes)
+            return
         if self._evidence.can_pass() and await self._final_reads.repeat_reads():
             await self._judge_last_records()
         if self._evidence.can_pass():
@@ -304,9 +315,9 @@ class StepRunner:
             ledger = components.collector.ledger
             is_kept = ledger.count > ledger.waived_count and not self._context.spec.probe_on_fail
             select_damaged = ledger.select_damaged if is_kept else None
-            self._evidence.record_probes(
-                await self._probes.run(placement, addresses, select_damaged)
-            )
+            probes = await self._probes.run(placement, addresses, select_damaged)
+            self._evidence.record_probes(probes)
+            await self._closing.record_probes(probes)
 
     async def _audit_probe_file(self) -> None:
         await self._components.collector.report(await self._probe_file_audit.run(), [])
@@ -332,15 +343,17 @@ class StepRunner:
             await writes.record_close_times()  # of the closing probes' writers
         components.collector.audit_stage = AuditStage.LAST_COMPARISON
         deadline = await writes.compute_deadline()
-        read_seconds = components.timeline.get_time()
+        read_seconds = await self._closing.begin_comparison("comparison")
         if not self._context.spec.contract.compare_replicas:
             read_seconds = self._machine.state.phase_begin_seconds.get("final_audit", read_seconds)
         await self._repeat_audit()
         if deadline > read_seconds and self._evidence.can_pass():
             self._audit_wait = _LATE_WRITE_WAIT
-            await components.auditor.restart_final_audit(writes.wait_for_deadline())
+            await self._closing.audit_late_writes(writes.wait_for_deadline)
             self._audit_wait = ""
             self._evidence.record_audit()
+            if self._evidence.is_audited():
+                await self._closing.begin_comparison("late_comparison")
             await self._repeat_audit()
         if self._evidence.can_pass():
             await self._record_complete_audit()
@@ -354,7 +367,7 @@ class StepRunner:
             has_new_fault, self._audit_wait = auditor.has_unaudited_fault(), "the last comparison"
             if self._machine.job == "run":
                 await self._late_outcomes.audit_changed_blocks()
-            await auditor.repeat_final_audit()
+            await auditor.repeat_final_audit(self._closing.take_comparison_checkpoint())
             self._evidence.record_audit()
             if self._evidence.can_pass():
                 await components.files.compare_copies_again()

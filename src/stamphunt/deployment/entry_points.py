@@ -135,7 +135,7 @@ async def _run_kind(run: MachineRun, process: Process, context: NodeContext, wri
             await CandidateProcess(run, context).run()
             return
         case "coordinator":
-            await Coordinator(context, run.is_verify).run()
+            await Coordinator(context, run.is_verify, session=run.session).run()
             return
         case "metadata":
             serve_metadata(context.network, SqliteStore(run.directory / METADATA_FILE))

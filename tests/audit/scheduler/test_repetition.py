@@ -4,6 +4,7 @@ import pytest
 from msgspec import structs
 
 from stamphunt.model.content import PREFILL_STAMP
+from tests.audit.scheduler.test_moving_extents import CHUNKS
 from tests.support.audit import start_cluster
 from tests.support.nodes import wait_until
 
@@ -76,3 +77,21 @@ async def test_destination_of_a_running_move_is_compared(tmp_path, is_stale):
         await task
         assert auditor.get_progress().is_complete
     assert cluster.list_findings() == [("replica_mismatch", 7, [3])][:is_stale]
+
+
+@pytest.mark.parametrize("has_moved", [False, True])
+async def test_successor_repeats_a_finished_comparison_only_after_a_move(tmp_path, has_moved):
+    async with start_cluster(tmp_path, **CHUNKS) as cluster:
+        assert not await cluster.auditor.restore_final_audit()
+        await cluster.run_final()
+        await cluster.auditor.repeat_final_audit("last")
+        cluster.start_coordinator()
+        if has_moved:
+            cluster.store.move_copy(7, 2, 4)
+            cluster.store.invert_byte(4, 7)
+        assert await cluster.auditor.restore_final_audit()
+        await cluster.auditor.repeat_final_audit("last")
+        progress = cluster.auditor.get_progress()
+    assert progress.is_complete and not progress.replica_blocks_pending
+    assert any(progress.audited_bytes_by_server.values()) == has_moved
+    assert cluster.list_findings() == [("replica_mismatch", 7, [3])][:has_moved]

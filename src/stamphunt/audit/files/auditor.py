@@ -80,6 +80,14 @@ class _ShardProgress(Struct):
         ]
 
 
+class ScriptAuditRecord(Struct):
+    """The result of a shard's first audit, if that has found nothing."""
+
+    evidence: FileEvidence
+    read_back_seconds: float
+    read_back_fault_times: tuple[float, float] | None
+
+
 def _open_progress(metadata: MetadataStore, shard: int) -> StoredValue[_ShardProgress]:
     return StoredValue(metadata, f"files/shards/{shard}", _ShardProgress)
 
@@ -133,6 +141,14 @@ class ScriptShardAuditor:
             flags, UnobservedReason.UNKNOWN_LOCATION, UncheckedReason.AUDIT_PENDING
         )
         return self._progress.counts.merge_evidence(self._audit).merge_evidence(deferred)
+
+    def get_audit_record(self) -> ScriptAuditRecord:
+        return ScriptAuditRecord(self._audit, self._read_back_seconds, self._read_back_fault_times)
+
+    async def restore_audit(self, record: ScriptAuditRecord) -> None:
+        await self.load_fault_spans()
+        self._audit, self._read_back_seconds = record.evidence, record.read_back_seconds
+        self._read_back_fault_times = record.read_back_fault_times
 
     def compute_step_deadline(self) -> float:
         """Return when `late_write_window` ends for all unknown steps, or -infinity without any."""

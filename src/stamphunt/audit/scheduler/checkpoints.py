@@ -16,7 +16,6 @@ from stamphunt.metadata.store import MetadataStore, MetadataUnavailableError
 from stamphunt.runtime.tasks import gather_results
 from stamphunt.transport.codec import ENCODER, create_decoder
 
-_PLAN_KEY = "audit/plan"
 _SAVE_SECONDS = 1.0
 _CONCURRENT_WRITES = 16
 _MAX_RECORD_BYTES = 1 << 20  # the metadata store's limit
@@ -34,6 +33,7 @@ class FinalPlan(Struct, frozen=True):
 class PartRecord(Struct, array_like=True):
     counts: BlockCounts
     sweeps: list[SweepRecord]
+    location_digest: int = 0  # of the locations at which its extents were compared
 
 
 _PLAN_DECODER = create_decoder(FinalPlan)
@@ -51,14 +51,16 @@ def decode_record(data: bytes) -> PartRecord:
 class AuditCheckpoints:
     """Without `metadata`, nothing is loaded or saved. An older record only repeats more work."""
 
-    def __init__(self, metadata: MetadataStore | None) -> None:
+    def __init__(self, metadata: MetadataStore | None, name: str = "") -> None:
+        """`name` separates a later audit from the first one."""
+        self._plan_key = f"audit/plan/{name}" if name else "audit/plan"
         self._metadata = metadata
         self._unsaved: dict[str, bytes] = {}
 
     async def load_plan(self) -> FinalPlan | None:
         if (metadata := self._metadata) is None:
             return None
-        entry = await retry_until_available(lambda: metadata.get(_PLAN_KEY))
+        entry = await retry_until_available(lambda: metadata.get(self._plan_key))
         return _PLAN_DECODER.decode(entry.value) if entry else None
 
     async def load_records(self, plan: FinalPlan) -> dict[int, bytes]:
@@ -69,7 +71,7 @@ class AuditCheckpoints:
         return {int(key.removeprefix(prefix)): entry.value for key, entry in entries.items()}
 
     def save_plan(self, plan: FinalPlan) -> None:
-        self._unsaved[_PLAN_KEY] = ENCODER.encode(plan)
+        self._unsaved[self._plan_key] = ENCODER.encode(plan)
 
     def save_record(self, plan: FinalPlan, part_index: int, data: bytes) -> None:
         """The findings of the blocks below the record's cursors must be durable."""
@@ -78,10 +80,14 @@ class AuditCheckpoints:
 
     async def run(self) -> NoReturn:
         while True:
-            keys = list(self._unsaved)
-            for start in range(0, len(keys), _CONCURRENT_WRITES):
-                await gather_results(map(self._write_key, keys[start : start + _CONCURRENT_WRITES]))
+            await self.write_records()
             await asyncio.sleep(_SAVE_SECONDS)
+
+    async def write_records(self) -> None:
+        """Try once to write each unsaved one."""
+        keys = list(self._unsaved)
+        for start in range(0, len(keys), _CONCURRENT_WRITES):
+            await gather_results(map(self._write_key, keys[start : start + _CONCURRENT_WRITES]))
 
     async def _write_key(self, key: str) -> None:
         value = self._unsaved[key]

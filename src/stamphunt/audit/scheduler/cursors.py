@@ -28,6 +28,10 @@ class SweepRecord(Struct, array_like=True):
         zeros = np.zeros(extent_count, np.int64)
         return cls(zeros, zeros.copy(), NO_ADDRESSES, math.inf)
 
+    @property
+    def is_complete(self) -> bool:
+        return not ((self.cursors < ADDRESS_LIMIT).any() or len(self.open_addresses))
+
 
 class Cursors:
     def __init__(self, scope: Scope, record: SweepRecord | None) -> None:

@@ -15,6 +15,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 import numpy as np
+from msgspec import structs
 
 from stamphunt.audit.heal_follower import HealFollower
 from stamphunt.audit.scheduler.checkpoints import AuditCheckpoints, FinalPlan, decode_record
@@ -52,6 +53,7 @@ class FinalAudit:
         is_durable: bool,
         probed_ranges: Ranges | None = None,
         previous: "FinalAudit | None" = None,
+        checkpoint_name: str = "",
     ) -> None:
         """With `probed_ranges`, only those are audited. With `previous`, this is its repetition.
 
@@ -65,7 +67,8 @@ class FinalAudit:
         self._heals = heals
         self._faults = environment.faults
         self._spec = environment.context.spec
-        self._checkpoints = AuditCheckpoints(environment.context.metadata if is_durable else None)
+        metadata = environment.context.metadata if is_durable else None
+        self._checkpoints = AuditCheckpoints(metadata, checkpoint_name)
         self._deadline = ProgressDeadline(
             self._faults, get_final_timeout(self._spec), environment.is_checker_unavailable
         )
@@ -92,11 +95,25 @@ class FinalAudit:
                 saving.cancel()
                 auditing.cancel()
             await self._judge_late_reads()
+            if self.is_complete:
+                await self._checkpoints.write_records()
         except asyncio.CancelledError:
             self._abort_reason = "the run was stopped"
             raise
         finally:
             self.end_seconds = self._faults.get_time()
+
+    async def restore_result(self) -> bool:
+        """Instead of `run`, adopt an earlier coordinator's records, if all are complete."""
+        if (plan := await self._checkpoints.load_plan()) is None:
+            return False
+        states = await self._load_saved_states(plan)
+        sweeps = (sweep for item in states.values() for sweep in decode_record(item.record).sweeps)
+        if len(states) < plan.part_count or not all(sweep.is_complete for sweep in sweeps):
+            return False
+        self._load_states(plan, states)
+        self.is_complete, self.end_seconds = True, self._faults.get_time()
+        return True
 
     def count_blocks(self) -> BlockCounts:
         counts = self._idle_counts
@@ -195,7 +212,7 @@ class FinalAudit:
             await self._wait_for_running_moves()
         self._step = "the metadata store"
         plan = await self._checkpoints.load_plan()
-        records = await self._checkpoints.load_records(plan) if plan else {}
+        states = await self._load_saved_states(plan) if plan else {}
         self._step = "the history nodes"
         generation = plan.generation if plan else await self._environment.take_generation()
         host_count = self._spec.get_node_count("client")
@@ -211,14 +228,16 @@ class FinalAudit:
         )
         start_seconds = services.generation.seconds
         self._deadline.note_progress(self._environment.compute_window_end(None, start_seconds))
-        states = {
-            index: PartState(record, decode_record(record).counts)
-            for index, record in records.items()
-        }
-        if previous := self._previous:
-            plan, has_replicas = previous._plan, self._has_replicas()
-            repetitions = (state.create_repetition(has_replicas) for state in previous._states)
-            states = dict(enumerate(repetitions))
+        if (previous := self._previous) and previous._plan:
+            if plan is None:
+                plan = structs.replace(
+                    previous._plan, plan_id=secrets.token_hex(8), generation=generation
+                )
+                self._checkpoints.save_plan(plan)
+            if plan.geometry == previous._plan.geometry:
+                has_replicas = self._has_replicas()
+                repetitions = (state.create_repetition(has_replicas) for state in previous._states)
+                states = dict(enumerate(repetitions)) | states
         for _ in range(_MAX_PLANS):
             geometry = await self._wait_for_geometry()
             if plan is None or plan.geometry != geometry:
@@ -228,6 +247,17 @@ class FinalAudit:
             if await self._follow_plan(services, plan):
                 return
         self._abort_reason = f"the placement table changed its dimensions {_MAX_PLANS} times"
+
+    async def _load_saved_states(self, plan: FinalPlan) -> dict[int, PartState]:
+        return {
+            index: PartState(
+                record,
+                decode_record(record).counts,
+                has_read_back=True,
+                must_check_locations=self._previous is not None,
+            )
+            for index, record in (await self._checkpoints.load_records(plan)).items()
+        }
 
     async def _judge_late_reads(self) -> None:
         was_complete, self.is_complete = self.is_complete, False

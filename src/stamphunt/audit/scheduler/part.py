@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from functools import cache
 
 import numpy as np
+from xxhash import xxh3_64_intdigest
 
 from stamphunt.audit.extent_map import ExtentMap, Servers
 from stamphunt.audit.scheduler.checkpoints import PartRecord, decode_record, encode_record
@@ -40,6 +41,8 @@ class PartState:
     moves: MoveTracker | None = None
     fault_restart_count: int = 0
     has_read_back: bool = False  # which may have changed its replicas since their comparison
+    # No further comparison follows, so a move since an earlier coordinator's record voids it.
+    must_check_locations: bool = False
 
     def create_repetition(self, has_replicas: bool) -> "PartState":
         """Return the state with which a further audit compares the replicas again, if needed."""
@@ -77,6 +80,7 @@ class Part:
         self._location_lock = asyncio.Lock()
         record = decode_record(state.record) if state.record else PartRecord(BlockCounts(), [])
         records = iter(record.sweeps)
+        self._expected_digest = record.location_digest if state.must_check_locations else None
         self._had_read_back = state.has_read_back
         first_slot = index * (services.routes.size + 1)
         self.replicas: ReplicaSweep | None = None
@@ -220,7 +224,11 @@ class Part:
             if isinstance(sweep, ReplicaSweep):
                 is_reset |= sweep.lacks_servers
             records.append(sweep.cursors.copy_record(is_reset, is_for_restart))
-        return encode_record(PartRecord(self.count_blocks(), records))
+        digest = self._compute_location_digest() if is_for_restart else 0
+        return encode_record(PartRecord(self.count_blocks(), records, digest))
+
+    def _compute_location_digest(self) -> int:
+        return xxh3_64_intdigest(repr(self._extent_map.locations).encode())
 
     async def _locate_extents(self, sweep: Sweep) -> ExtentMap:
         """Also reset the extents of `sweep` that a move or a fault has hit since their batch."""
@@ -257,6 +265,9 @@ class Part:
         count_exemption(self._environment.context, UncheckedReason.REPEATED_MOVE, ignored_count)
         for is_moved in self._moved.values():
             is_moved |= has_moved
+        if self.replicas and self._is_confirmed and self._expected_digest is not None:
+            self._moved[self.replicas] |= self._expected_digest != self._compute_location_digest()
+            self._expected_digest = None
 
     def _select_faulted(self, sweep: Sweep) -> BoolArray:
         """A read-back during a fault is valid until that fault ends."""

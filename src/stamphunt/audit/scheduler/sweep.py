@@ -82,7 +82,7 @@ class Sweep(ABC):
 
     @property
     def is_complete(self) -> bool:
-        return not (self.cursors.is_pending.any() or len(self.cursors.record.open_addresses))
+        return self.cursors.record.is_complete
 
     def count_finished_blocks(self) -> int:
         return self.cursors.passed_count - len(self.cursors.record.open_addresses)

@@ -1,0 +1,56 @@
+"""A coordinator that crashes after the first audit repeats none of the finished work."""
+
+import logging
+import re
+from collections import Counter
+
+import pytest
+
+from stamphunt.audit.files.auditor import ScriptShardAuditor
+from stamphunt.audit.scheduler.read_back_sweep import ReadBackSweep
+from stamphunt.audit.scheduler.replica_sweep import ReplicaSweep
+from stamphunt.coordinator.probes import ClosingProbes
+from tests.support.simulation.whole_run.cases import Case, SiteFault, StoreBehavior
+from tests.support.simulation.whole_run.pool import run_cases
+
+pytestmark = pytest.mark.slow
+
+WORK = {
+    ReplicaSweep: "_advance_extents",
+    ReadBackSweep: "_advance_extents",
+    ClosingProbes: "run",
+    ScriptShardAuditor: "read_back_scripts",
+}
+
+
+def log_work():
+    for owner, name in WORK.items():
+
+        def log_and_call(*arguments, owner=owner, method=getattr(owner, name), **options):  # noqa: B008
+            logging.info("work of %s", owner.__name__)
+            return method(*arguments, **options)
+
+        setattr(owner, name, log_and_call)
+
+
+def run_and_count_work(case, directory):
+    directory.mkdir()
+    (result,) = run_cases([case], log_work, output_directory=directory)
+    assert result.report.outcome == "pass", result.report
+    (log_path,) = directory.glob("*/log")
+    return result, Counter(re.findall(r"work of (\w+)", log_path.read_text()))
+
+
+@pytest.mark.parametrize("has_late_audit", [False, True])
+def test_crash_before_the_verdict_repeats_no_read(tmp_path, has_late_audit):
+    behavior = StoreBehavior(confirms_fences=False, idle_failure_count=int(has_late_audit))
+    contract = {"late_write_window": 30.0}
+    case = Case(1, behavior, contract=contract, follow_ups=(), records_sites=True)
+    baseline, expected = run_and_count_work(case, tmp_path / "baseline")
+    assert len(expected) == len(WORK)
+    site = min(site for site in baseline.site_counts if site.step == "WRITE_VERDICT")
+    case = case._replace(site_faults=(SiteFault(site, 1, "crash_coordinator"),))
+    result, counts = run_and_count_work(case, tmp_path / "crash")
+    assert len(result.injections) == 1
+    assert counts == expected
+    assert next(tmp_path.glob("crash/*/log")).read_text().count("step PROBE") == 2
