@@ -71,8 +71,7 @@ async def test_files_of_an_interrupted_upload_stay_invisible(tmp_path):
     assert (tmp_path / "second" / VERDICT_FILE).read_bytes() == b"fail"
 
     await first.upload_files([], {VERDICT_FILE: None})
-    await second.download_files(is_log)
-    assert not (tmp_path / "second" / VERDICT_FILE).exists()
+    assert await second.list_names() == [FINDINGS_FILE]
 
 
 async def test_lost_chunk_and_name_outside_the_directory_are_errors(tmp_path):

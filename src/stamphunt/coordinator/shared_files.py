@@ -118,8 +118,6 @@ class SharedFiles:
                 for name in sorted(manifest, key=lambda name: name == VERDICT_FILE):
                     if is_selected(name) or (is_done and name in (*RESULT_FILES, VERDICT_FILE)):
                         await self._download(name, manifest[name], is_done)
-                if not is_done:
-                    (self._directory / VERDICT_FILE).unlink(missing_ok=True)
                 return
         raise ConfigurationError(f"etcd has lost a part of the files under {self._prefix}")
 

@@ -110,7 +110,8 @@ class CandidateProcess:
                     await shared_files.upload_files([EVIDENCE_FILE, VERDICT_FILE])
 
     async def _restore_files(self) -> None:
-        is_standby = self._context.index > 0
+        if is_standby := self._context.index > 0:  # `run --resume` may have withdrawn it
+            (self._files.directory / VERDICT_FILE).unlink(missing_ok=True)
         await self._shared_files.download_files(
             lambda name: name != FINDINGS_FILE if is_standby else name in LOG_FILES
         )

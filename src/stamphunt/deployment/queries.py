@@ -25,7 +25,7 @@ from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.disk import Disk
 from stamphunt.runtime.election import find_coordinator, find_silent_term
 from stamphunt.runtime.run_directory import get_running_pid, list_campaign_runs, read_spec
-from stamphunt.runtime.terms import get_candidate_machine, get_holder_index
+from stamphunt.runtime.terms import get_holder_name
 from stamphunt.transport.credentials import TOKEN_FILE, Credentials
 from stamphunt.transport.method import Method, RemoteError, Request, RpcError, UnknownMethodError
 
@@ -53,8 +53,8 @@ def read_run_status(run: MachineRun) -> tuple[Verdict, bool]:
             if (status := await load_shared_status(store)) is None:
                 raise ConfigurationError("the cluster's run has not published a status yet")
             if silent_term is not None:
-                index = get_candidate_machine(run.spec, get_holder_index(run.spec, silent_term))
-                mark_as_silent(status, run.spec.machine_names[index])
+                holder = run.spec.endpoints[get_holder_name(run.spec, silent_term)]
+                mark_as_silent(status, holder.host)
             return status if is_running else mark_as_stopped(status), is_running
 
         return run_requests(run.cluster, read_status, _TIMEOUT_SECONDS)

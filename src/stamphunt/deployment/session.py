@@ -4,6 +4,7 @@ import contextlib
 from contextlib import closing
 
 from stamphunt.coordinator.publisher import shorten_lists
+from stamphunt.coordinator.result_files import ResultFiles
 from stamphunt.coordinator.shared_files import RESULT_FILES, SharedFiles
 from stamphunt.coordinator.shared_status import share_status
 from stamphunt.deployment.announcement import announce_run, end_announced_run, run_requests
@@ -52,9 +53,19 @@ def close_session(run: MachineRun, is_interrupted: bool) -> bool:
     Without etcd, or if a standby holds the lease and the command is not `is_interrupted`, the
     standbys go on with the run.
     """
+    try:
+        return _end_session(run, is_interrupted)
+    except ConfigurationError as error:
+        if not run.is_verify:
+            with contextlib.suppress(ConfigurationError):
+                reason = f"a standby may go on with the run once etcd is back: {error}"
+                ResultFiles(run.directory, is_verify=False).add_reason(reason)
+        return False
+
+
+def _end_session(run: MachineRun, is_interrupted: bool) -> bool:
     assert run.cluster is not None
     with (
-        contextlib.suppress(ConfigurationError),
         closing(open_etcd(run.cluster, get_run_prefix(run.spec))) as store,
         closing(open_etcd(run.cluster)) as cluster_store,
     ):
@@ -69,7 +80,6 @@ def close_session(run: MachineRun, is_interrupted: bool) -> bool:
         if not has_standby:
             _share_local_status(run, store)
         return has_standby
-    return False
 
 
 def _share_local_status(run: MachineRun, store: MetadataStore) -> None:

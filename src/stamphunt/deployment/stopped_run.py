@@ -18,12 +18,12 @@ def mark_as_stopped(status: Verdict, reason: str = NOT_RUNNING_REASON) -> Verdic
     return status
 
 
-def mark_as_silent(status: Verdict, machine_name: str) -> None:
+def mark_as_silent(status: Verdict, address: str) -> None:
     """`status` is the last one of a cluster's coordinator, which has stopped renewing its lease."""
     if status.phase != "done":
-        status.waiting_for = f"waiting for a standby: the coordinator on {machine_name} is silent"
+        status.waiting_for = f"waiting for a standby: the coordinator at {address} is silent"
         status.reasons = [
-            f"the coordinator on machine {machine_name} is silent; what follows is its last status",
+            f"the coordinator at {address} is silent; what follows is its last status",
             *status.reasons,
         ]
         status.sample = status.phase_seconds_left = None

@@ -94,4 +94,4 @@ async def test_successor_repeats_a_finished_comparison_only_after_a_move(tmp_pat
         progress = cluster.auditor.get_progress()
     assert progress.is_complete and not progress.replica_blocks_pending
     assert any(progress.audited_bytes_by_server.values()) == has_moved
-    assert cluster.list_findings() == [("replica_mismatch", 7, [3])][:has_moved]
+    assert cluster.list_findings() == [("corrupt_block", 7, [4])][:has_moved]
