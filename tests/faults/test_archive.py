@@ -5,12 +5,14 @@ import itertools
 import math
 import random
 import tomllib
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
 from msgspec import structs
 
 from stamphunt.audit.files.environment import FileAuditEnvironment
+from stamphunt.coordinator.shared_files import SharedFiles
 from stamphunt.faults import archive
 from stamphunt.faults import timeline as timeline_module
 from stamphunt.faults.archive import FaultRecord, select_replayed_records
@@ -170,6 +172,22 @@ async def test_crash_during_a_move_counts_each_event_once(tmp_path, request_limi
     run.store.request_limit = math.inf
     await run.add_sequences(20)
     assert len(run.store.entries) == len(run.timeline.get_events()) + 1
+
+
+async def test_successor_without_the_file_gets_the_archive_from_the_metadata_store(tmp_path):
+    run = LongRun(tmp_path)
+    for request_limit in 0, 3, 0, 1:
+        run.path.unlink(missing_ok=True)
+        shared_files = SharedFiles(run.spec, run.store, tmp_path)
+        await shared_files.download_files(lambda _: True)
+        await run.restart_coordinator()
+        run.timeline.share_archive = partial(shared_files.upload_files, [run.path.name])
+        run.store.request_limit = math.inf
+        await run.add_sequences(100)
+        await run.assert_nothing_is_lost()
+        run.store.request_limit = request_limit
+        while not run.task.done():
+            await run.add_sequences(1)
 
 
 async def test_events_stay_while_the_file_cannot_be_written(tmp_path):
