@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from operator import methodcaller
 from types import SimpleNamespace
 
 import pytest
@@ -50,11 +51,12 @@ class Machines:
         self._task.cancel()
         self.fabric.networks["coordinator-0"].shut_down(notify_peers=True)
 
-    async def start_coordinator(self):
+    async def start_coordinator(self, prepare_monitor=lambda _: None):
         self.context = context = self._create_context("coordinator", 0)
         self.timeline = Timeline(context)
         await self.timeline.load()
         self.monitor = MachineMonitor(context, self.timeline)
+        prepare_monitor(self.monitor)
         self._task = asyncio.create_task(self.monitor.run())
         await self.monitor.wait_for_machines()
 
@@ -344,5 +346,21 @@ def test_outage_while_the_coordinator_is_down_is_a_fault(simulate, token, expect
         machines.change_report(2, contact_token=token)
         await machines.start_coordinator()
         assert list_server_events(machines) == expected
+
+    simulate(check_machines)
+
+
+def test_successor_does_not_wait_for_a_lost_machine(simulate):
+    async def check_machines(machines):
+        machines.kill_coordinator()
+        machines.fabric.blocked_links.add(("agent-2", "coordinator-0"))
+        for silent_machine, timeout in (2, 3), (None, 0.5):
+            prepare_monitor = methodcaller("skip_lost_machines", silent_machine)
+            await asyncio.wait_for(machines.start_coordinator(prepare_monitor), timeout)
+            await asyncio.sleep(1)
+            assert machines.list_events() == [("unreachable", 2, True)]
+            machines.kill_coordinator()
+        with pytest.raises(TimeoutError):  # after a stop of the run, the machine may be starting
+            await asyncio.wait_for(machines.start_coordinator(), 9)
 
     simulate(check_machines)

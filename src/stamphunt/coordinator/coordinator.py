@@ -33,6 +33,7 @@ from stamphunt.model.evidence import DrainEvidence
 from stamphunt.model.output_files import FAULTS_FILE, HEARTBEAT_VERSION_FILE, STATE_VERSION_FILE
 from stamphunt.model.timeline import FaultEvent
 from stamphunt.runtime.context import NodeContext
+from stamphunt.runtime.election import Claim
 from stamphunt.runtime.run_directory import read_verdict
 from stamphunt.targets.registry import list_store_services
 
@@ -47,13 +48,13 @@ class Coordinator:
         context: NodeContext,
         is_verify: bool,
         shared_files: SharedFiles | None = None,
-        is_takeover: bool = False,
+        claim: Claim | None = None,
         session: bytes = b"",
     ) -> None:
-        """A cluster's run has `shared_files`. `is_takeover` follows another machine's term."""
+        """A cluster's run has `shared_files` and a `claim`."""
         self._context = context
         self._shared_files = shared_files
-        self._is_takeover = is_takeover
+        self._claim = None if is_verify else claim
         self._session = b"" if is_verify else session
         self._is_verify = is_verify
         self._files = ResultFiles(context.machine_directory, is_verify)
@@ -101,9 +102,11 @@ class Coordinator:
         await self._updater.apply_stored_updates()
         state = await load_coordinator_state(context, self._stored_state, self._is_verify)
         await self._timeline.load()
-        if self._is_takeover:
+        if self._claim and (self._claim.is_takeover or context.index):
             await record_takeover(self._timeline)
         self._components = components = Components(context, self._timeline, self._is_verify)
+        if self._claim and self._claim.is_same_session:
+            components.monitor.skip_lost_machines(self._claim.silent_machine)
         job: Job = "archive" if self._files.has_final_verdict() else "run"
         is_store_settled = False
         if self._is_verify:

@@ -132,6 +132,8 @@ class MachineMonitor:
         }
         self.errors: dict[int, str] = dict.fromkeys(self._watched_machines, "not contacted yet")
         self.is_starting = True  # machines that have not come up yet are no faults
+        self._skips_lost_machines = False
+        self._silent_machine: int | None = None
         context.network.register(protocol.HEARTBEAT, lambda item, _: self._handle_heartbeat(item))
 
     async def run(self) -> None:
@@ -151,10 +153,17 @@ class MachineMonitor:
         for fetch in fetches:
             await fetch.wait()
 
+    def skip_lost_machines(self, silent_machine: int | None) -> None:
+        """No machine is starting, so do not wait for one that is already `unreachable`.
+
+        `silent_machine` had the previous coordinator, and is `unreachable` after one failed poll.
+        """
+        self._skips_lost_machines, self._silent_machine = True, silent_machine
+
     async def wait_for_machines(self) -> None:
         """Return once all have answered. Afterwards, even if cancelled, an outage is a fault."""
         try:
-            while self.errors:
+            while any(map(self._is_awaited, self.errors)):
                 self._check_configuration()
                 await asyncio.sleep(_STARTUP_POLL_SECONDS)
             self._check_configuration()
@@ -217,6 +226,15 @@ class MachineMonitor:
                     _INJECTION_TIMEOUT_SECONDS,
                 ):
                     offset += stream.write(chunk)
+
+    def _is_awaited(self, index: int) -> bool:
+        is_lost = self._skips_lost_machines and self._is_unreachable(index)
+        return index == self._own_machine or not is_lost
+
+    def _is_unreachable(self, index: int) -> bool:
+        open_ids = (self._open_events.get(node, "") for node in self._nodes[index])
+        events = list(map(self._timeline.get_event, open_ids))
+        return bool(events) and all(event and event.action == "unreachable" for event in events)
 
     def _check_configuration(self) -> None:
         for index, report in self._reports.items():
@@ -348,7 +366,8 @@ class MachineMonitor:
                 self._answering_machines.discard(index)
                 if self.is_starting or index not in self.errors:
                     self.errors[index] = str(report)
-                nodes = set() if self.is_starting else self._nodes[index]
+                is_starting = self.is_starting and index != self._silent_machine
+                nodes = set() if is_starting else self._nodes[index]
                 silent_seconds = min(silent_seconds, now) if nodes else math.inf
                 is_undecided = index != self._own_machine and self._was_isolated(_RECONNECT_SECONDS)
                 if not is_undecided or nodes <= self._open_events.keys():
@@ -427,9 +446,7 @@ class MachineMonitor:
 
     def _check_contact(self, index: int, previous: _MachineState, token: str) -> list[str]:
         """Return the IDs of the changed events. An `unreachable` machine has no hidden outage."""
-        open_ids = (self._open_events.get(node, "") for node in self._nodes[index])
-        events = map(self._timeline.get_event, open_ids)
-        is_recorded = all(event and event.action == "unreachable" for event in events)
+        is_recorded = self._is_unreachable(index) or not self._nodes[index]
         has_contact = previous.incarnation is None or token == previous.contact_token != ""
         return self._contact_gaps.apply_poll(index, not (has_contact or is_recorded))
 

@@ -100,10 +100,7 @@ class CandidateProcess:
         context, shared_files = self._context, None if self._run.is_verify else self._shared_files
         if shared_files and not await wait_for_metadata(context, self._files, self._restore_files):
             return
-        is_takeover = shared_files is not None and (claim.is_takeover or context.index > 0)
-        await Coordinator(
-            context, self._run.is_verify, shared_files, is_takeover, claim.session
-        ).run()
+        await Coordinator(context, self._run.is_verify, shared_files, claim, claim.session).run()
         if shared_files and self._files.has_final_verdict():  # with its `archive_error`
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_LAST_UPLOAD_TIMEOUT_SECONDS):

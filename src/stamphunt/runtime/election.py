@@ -23,6 +23,7 @@ from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.terms import (
     compute_next_term,
     count_candidates,
+    get_candidate_machine,
     get_holder_index,
     get_holder_name,
 )
@@ -94,6 +95,8 @@ class Claim(NamedTuple):
     lease_version: int
     session: bytes
     is_takeover: bool  # another candidate held the previous term
+    is_same_session: bool  # as that term, so the machines have not been stopped since
+    silent_machine: int | None  # of that candidate, if its lease has expired
 
 
 class LeaseCandidate:
@@ -142,8 +145,12 @@ class LeaseCandidate:
         term = compute_next_term(self._spec, state.lease.term, self._index)
         value = msgpack.encode(Lease(term, state.session))
         version = await self._metadata.compare_and_swap(LEASE_KEY, state.lease_version, value)
-        is_takeover = get_holder_index(self._spec, state.lease.term) != self._index
-        return None if version is None else Claim(term, version, state.session, is_takeover)
+        if version is None:
+            return None
+        holder = get_holder_index(self._spec, state.lease.term)
+        is_takeover, is_same_session = holder != self._index, state.lease.session == state.session
+        machine = get_candidate_machine(self._spec, holder) if is_takeover and self._index else None
+        return Claim(term, version, state.session, is_takeover, is_same_session, machine)
 
 
 async def renew_lease(fenced_metadata: MetadataStore, key_prefix: str = "") -> NoReturn:
