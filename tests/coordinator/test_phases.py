@@ -5,9 +5,9 @@ from msgspec import structs
 
 from stamphunt.coordinator.phases import (
     PhaseMachine,
+    StallLimit,
     Step,
     StepProgress,
-    describe_excessive_stalls,
     plan_steps,
 )
 from stamphunt.coordinator.state import CoordinatorState
@@ -66,9 +66,18 @@ def test_next_coordinator_repeats_an_expired_drain(expires_again):
     assert list(restarted.state.expired_steps) == ["DRAIN"] * expires_again
 
 
-def test_endless_stall_ends_the_run():
-    assert describe_excessive_stalls(SPEC, 1000, 500) == ""
-    assert "stalled for 900 s" in describe_excessive_stalls(SPEC, 1000, 900)
+@pytest.mark.parametrize(
+    ("stalled_fraction", "is_waiting", "expected_seconds"),
+    [(1.0, True, 121), (0.9, True, None), (1.0, False, None)],
+)
+def test_endless_stall_ends_the_wait_for_a_heal(stalled_fraction, is_waiting, expected_seconds):
+    limit = StallLimit()
+    failure_times = (
+        seconds
+        for seconds in range(10_000)
+        if limit.describe_excess(1000 + seconds, 900 + stalled_fraction * seconds, is_waiting)
+    )
+    assert next(failure_times, None) == expected_seconds
 
 
 @pytest.mark.parametrize("step", [Step.HEAL, Step.AUDIT])

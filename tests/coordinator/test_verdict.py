@@ -22,7 +22,14 @@ from stamphunt.model.evidence import (
 from stamphunt.model.findings import WRITE_KINDS, FindingGroup, FindingKind
 from stamphunt.model.obligations import AccountName, ObligationAccount
 from stamphunt.model.records import RecordKind
-from stamphunt.model.scenario import Contract, Phase, Scenario, Waiver, WorkloadSettings
+from stamphunt.model.scenario import (
+    Contract,
+    Phase,
+    Scenario,
+    VerdictSettings,
+    Waiver,
+    WorkloadSettings,
+)
 from stamphunt.model.timeline import FaultEvent
 from tests.support.audit import start_cluster
 from tests.support.finding_notes import decode_counted_finding
@@ -79,19 +86,56 @@ def test_unchecked_share_at_the_limit_passes():
     assert decide_verdict(SPEC, evidence)[0] == "pass"
 
 
-def add_replies(**counts):
-    obligations = {AccountName.SCRIPTED_REPLIES: ObligationAccount(**counts)}
-    return structs.replace(EVIDENCE, obligations=obligations)
+def add_account(name, **counts):
+    return structs.replace(EVIDENCE, obligations={AccountName(name): ObligationAccount(**counts)})
+
+
+def add_heals(**by_action):
+    obligations = {AccountName.HEALS: sum(by_action.values(), ObligationAccount())}
+    return structs.replace(EVIDENCE, obligations=obligations, heals_by_action=by_action)
+
+
+def test_heal_of_the_superseding_fault_and_a_waived_heal_cover_their_actions():
+    evidence = add_heals(
+        kill=ObligationAccount(met=1),
+        pause=ObligationAccount(superseded=1),
+        wipe_disk=ObligationAccount(violated=1),
+    )
+    assert decide_verdict(SPEC, evidence)[0] == "pass"
+
+
+def test_many_heals_of_one_action_do_not_cover_another():
+    pause = ObligationAccount(superseded=2, unobserved={"moved": 1})
+    outcome, reasons = decide_verdict(SPEC, add_heals(kill=ObligationAccount(met=200), pause=pause))
+    assert outcome == "inconclusive"
+    assert reasons[0] == "no heal after pause was observed (1 moved, 2 superseded)"
+
+
+@pytest.mark.parametrize(
+    ("met_count", "is_needed", "expected"),
+    [(0, True, "inconclusive"), (1, True, "pass"), (0, False, "pass")],
+)
+def test_unlimited_unobserved_share_still_needs_a_heal_of_each_action(
+    met_count, is_needed, expected
+):
+    limits = VerdictSettings(max_unobserved_fraction=1.0, needs_heal_per_action=is_needed)
+    spec = structs.replace(SPEC, scenario=structs.replace(SPEC.scenario, verdict=limits))
+    evidence = add_heals(kill=ObligationAccount(met=met_count, unobserved={"not_read": 1}))
+    assert decide_verdict(spec, evidence)[0] == expected
 
 
 def test_unobserved_share_at_the_limit_passes_and_is_shown():
-    outcome, reasons = decide_verdict(SPEC, add_replies(met=99, unobserved={"moved": 1}))
+    outcome, reasons = decide_verdict(
+        SPEC, add_account("scripted_replies", met=99, unobserved={"moved": 1})
+    )
     assert outcome == "pass"
     assert reasons[1].startswith("1 of 100 scripted replies are unobserved (1 moved)")
 
 
 SHORTFALLS = {
-    "max_unobserved_fraction": add_replies(met=98, superseded=900, unobserved={"moved": 1}),
+    "max_unobserved_fraction": add_account(
+        "scripted_replies", met=98, superseded=900, unobserved={"moved": 1}
+    ),
     "cannot be told from corruption": change_part(
         "history",
         accounting=Accounting(
@@ -115,7 +159,10 @@ SHORTFALLS = {
     "no effect": change_part("faults", effective_count=0),
     "counts as tested": change_part("faults", effective_count=0, unobserved_count=1),
     "the hook failed": change_part("faults", errors=["the hook failed"]),
-    "max_stall_fraction": change_part("faults", stall_seconds=21.0),
+    "max_stall_fraction": add_heals(kill=ObligationAccount(met=9, unobserved={"stalled": 1})),
+    "1 of 99 sampled writes": add_account("sampled_writes", met=98, unobserved={"not_read": 1}),
+    "1 of 1 missing copies": add_account("missing_copies", unobserved={"fault_on_other_server": 1}),
+    "no heal after kill was observed": add_heals(kill=ObligationAccount(superseded=2)),
     "only 10,000 of 60,000": change_part("history", operations_without_outcome=50_000),
     "operations have narrow": change_part("history", bounds=BoundCounts(narrow=4, wide=5)),
     "during faults have narrow": change_part("load", bounds_during_faults=BoundCounts(wide=5)),

@@ -15,8 +15,8 @@ from stamphunt.coordinator.phases import (
     Activity,
     Job,
     PhaseMachine,
+    StallLimit,
     Step,
-    describe_excessive_stalls,
 )
 from stamphunt.coordinator.publisher import Publisher
 from stamphunt.coordinator.result_files import ResultFiles
@@ -61,6 +61,7 @@ class Coordinator:
         self._timeline = Timeline(context)
         if shared_files:
             self._timeline.share_archive = lambda: shared_files.upload_files([FAULTS_FILE])
+        self._stall_limit = StallLimit()
         self._is_loaded = asyncio.Event()
         version_file = VersionFile(context.machine_directory / STATE_VERSION_FILE)
         self._stored_state = StoredValue(
@@ -151,13 +152,8 @@ class Coordinator:
             while not (await asyncio.wait([task], timeout=_TICK_SECONDS))[0]:
                 if self._skip_step(step):
                     return
-                now, stall_seconds = (
-                    self._timeline.get_time(),
-                    self._timeline.health.get_stall_seconds(),
-                )
-                failure = monitor.failure or describe_excessive_stalls(
-                    self._context.spec, now, stall_seconds
-                )
+                now = self._timeline.get_time()
+                failure = monitor.failure or self._describe_excessive_stalls(now)
                 if failure and Activity.WATCHDOG in self._activities:
                     machine.give_up(failure)
                     return
@@ -170,6 +166,14 @@ class Coordinator:
             machine.complete_step(task.result())
         finally:
             task.cancel()
+
+    def _describe_excessive_stalls(self, now: float) -> str:
+        health = self._timeline.health
+        phase = self._machine.state.phase
+        is_waiting = phase == "heal_window" or (
+            phase == "final_audit" and now < health.get_heal_deadline(None, ended_only=True)
+        )
+        return self._stall_limit.describe_excess(now, health.get_stall_seconds(), is_waiting)
 
     def _skip_step(self, step: Step) -> bool:
         if is_skipped := is_step_skipped(self._components, step):

@@ -141,6 +141,7 @@ class EvidenceCollector:
             files=components.files.final_evidence,
             scenario_updates=self._updates,
             obligations=heal_accounts | self._obligations | components.files.get_obligations(),
+            heals_by_action=components.heal_accounts.get_heals_by_action(),
         )
 
     def build_fault_evidence(self) -> FaultEvidence | None:

@@ -25,6 +25,7 @@ _PROBE_MARGIN_SECONDS = 20.0
 _BACKSTOP_SECONDS = 1800.0
 # A longer gap between two ticks means that the coordinator itself was paused or starved.
 _MAX_TICK_SECONDS = 1.0
+_MAX_STALL_RATIO = 20  # of stalled to other time; a machine below it is slow, and not hung
 
 
 class Step(StrEnum):
@@ -122,16 +123,25 @@ def get_outage_timeout(spec: RunSpec) -> float:
     return _OUTAGE_MARGIN_SECONDS + max(durations, default=0.0)
 
 
-def describe_excessive_stalls(spec: RunSpec, run_seconds: float, stall_seconds: float) -> str:
-    """Return a reason to give up, if there is one. Stalls extend heal deadlines without bound."""
-    limit = spec.scenario.verdict.max_stall_fraction
-    planned_seconds = spec.scenario.duration + spec.contract.heal_window
-    if stall_seconds <= limit * max(run_seconds, planned_seconds) + _OUTAGE_MARGIN_SECONDS:
-        return ""
-    return (
-        f"a server's machine was stalled for {stall_seconds:.0f} s, "
-        f"far beyond verdict.max_stall_fraction = {limit}"
-    )
+class StallLimit:
+    """Stalls extend heal deadlines without bound, so a machine that hangs must end the wait."""
+
+    def __init__(self) -> None:
+        self._start: tuple[float, float] | None = (
+            None  # of the current wait: the run seconds, and the stalled ones
+        )
+
+    def describe_excess(self, now: float, stall_seconds: float, is_waiting: bool) -> str:
+        """Return a reason to give up, if there is one. `is_waiting` is for a heal deadline."""
+        if not (is_waiting and self._start):
+            self._start = now, stall_seconds
+        waited, stalled = now - self._start[0], stall_seconds - self._start[1]
+        if stalled <= _OUTAGE_MARGIN_SECONDS + _MAX_STALL_RATIO * max(waited - stalled, 0.0):
+            return ""
+        return (
+            f"a server's machine was stalled for {stalled:.0f} of the {waited:.0f} s that the run "
+            "has waited for the heal window"
+        )
 
 
 def plan_steps(job: Job, phase: RunPhase) -> list[Step]:

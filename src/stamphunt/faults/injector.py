@@ -103,9 +103,7 @@ class FaultInjector:
     ) -> FaultEvidence:
         """`phase_seconds` has the real length of each phase that has faults."""
         totals = self._compute_totals()
-        evidence = totals.build_evidence(self._scenario, phase_seconds, has_many_lost_outcomes)
-        evidence.stall_seconds = self._timeline.health.get_stall_seconds()
-        return evidence
+        return totals.build_evidence(self._scenario, phase_seconds, has_many_lost_outcomes)
 
     def get_coverage(self) -> FaultCoverage:
         """Return the coverage of this run alone."""

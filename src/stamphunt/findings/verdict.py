@@ -6,6 +6,7 @@ from msgspec import structs
 
 from stamphunt.findings.failed_calls import list_call_shortfalls
 from stamphunt.findings.file_verdict import describe_tested_operations, list_file_shortfalls
+from stamphunt.findings.obligations import list_obligation_notes, list_obligation_shortfalls
 from stamphunt.findings.unobserved_calls import describe_unobserved_calls
 from stamphunt.model.accounting import UncheckedReason
 from stamphunt.model.evidence import (
@@ -15,7 +16,6 @@ from stamphunt.model.evidence import (
     RunEvidence,
 )
 from stamphunt.model.findings import describe_unclassified
-from stamphunt.model.obligations import AccountName
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import Phase, Scenario, VerdictSettings, WorkloadSettings
 from stamphunt.model.units import format_duration
@@ -30,7 +30,6 @@ _PHASE_REASONS = {
     "final_audit": "the final audit has not finished",
 }
 _MAX_LISTED_ERRORS = 20
-_LIMITED_ACCOUNTS = (AccountName.SCRIPTED_REPLIES,)  # by verdict.max_unobserved_fraction
 
 
 def decide_verdict(spec: RunSpec, evidence: RunEvidence) -> tuple[Outcome, list[str]]:
@@ -55,7 +54,7 @@ def decide_verdict(spec: RunSpec, evidence: RunEvidence) -> tuple[Outcome, list[
     reasons = [*findings, *failures, *shortfalls, *pending]
     if evidence.phase == "done":  # last, because the others name the causes
         reasons += _list_accounting_shortfalls(spec.scenario.verdict, evidence)
-        reasons += _describe_unobserved(spec.scenario.verdict, evidence, beyond_limit=True)
+        reasons += list_obligation_shortfalls(spec.scenario.verdict, evidence)
     # Any other reason also explains why later evidence was not collected.
     reasons = reasons or _list_absent_parts(spec, evidence)
     notes = list_notes(spec, evidence)
@@ -77,7 +76,7 @@ def list_notes(spec: RunSpec, evidence: RunEvidence) -> list[str]:
         if group.waiver is not None
     ]
     return [
-        *_describe_unobserved(spec.scenario.verdict, evidence, beyond_limit=False),
+        *list_obligation_notes(spec, evidence),
         *_list_omissions(spec, evidence),
         *describe_tested_operations(spec, evidence),
         *waived,
@@ -120,7 +119,7 @@ def _list_absent_parts(spec: RunSpec, evidence: RunEvidence) -> list[str]:
 def _list_shortfalls(scenario: Scenario, evidence: RunEvidence) -> Iterator[str]:
     """Yield the reasons why the evidence that is present proves too little."""
     if evidence.faults:
-        yield from _list_fault_shortfalls(scenario.verdict, evidence.faults, evidence.seconds)
+        yield from _list_fault_shortfalls(scenario.verdict, evidence.faults)
     if evidence.history and evidence.load:
         yield from _list_load_shortfalls(scenario, evidence.history, evidence.load)
         yield from _list_order_shortfalls(scenario.verdict, evidence.history, evidence.load)
@@ -144,9 +143,7 @@ def _list_shortfalls(scenario: Scenario, evidence: RunEvidence) -> Iterator[str]
         yield from evidence.probes.failures[:_MAX_LISTED_ERRORS]
 
 
-def _list_fault_shortfalls(
-    limits: VerdictSettings, faults: FaultEvidence, run_seconds: float
-) -> Iterator[str]:
+def _list_fault_shortfalls(limits: VerdictSettings, faults: FaultEvidence) -> Iterator[str]:
     yield from faults.errors[:_MAX_LISTED_ERRORS]
     if faults.carried_out_count < limits.min_fault_fraction * faults.planned_count:
         yield (
@@ -162,13 +159,6 @@ def _list_fault_shortfalls(
         yield (
             "the faults had no effect: none was confirmed at a server while its replica sets "
             "were being written"
-        )
-    if faults.stall_seconds > limits.max_stall_fraction * run_seconds:
-        yield (
-            f"a server's machine was stalled for {faults.stall_seconds:.1f} "
-            f"of {run_seconds:.1f} s, which exceeds "
-            f"verdict.max_stall_fraction = {limits.max_stall_fraction}: its CPUs or its disk are "
-            "overloaded, or it was paused"
         )
 
 
@@ -218,22 +208,6 @@ def _list_accounting_shortfalls(limits: VerdictSettings, evidence: RunEvidence) 
                     f"checked ({account.describe_unchecked()}), which exceeds "
                     f"verdict.max_unchecked_fraction = {limits.max_unchecked_fraction}"
                 )
-
-
-def _describe_unobserved(
-    limits: VerdictSettings, evidence: RunEvidence, beyond_limit: bool
-) -> Iterator[str]:
-    """Yield a line for each account with unobserved obligations on that side of the limit."""
-    limit = limits.max_unobserved_fraction
-    for name, account in evidence.obligations.items():
-        is_selected = (account.unobserved_fraction > limit) == beyond_limit
-        if name in _LIMITED_ACCOUNTS and account.unobserved_count and is_selected:
-            yield (
-                f"{account.unobserved_count:,} of {account.due_count:,} {name.replace('_', ' ')} "
-                f"are unobserved ({account.describe_unobserved()}), which "
-                f"{'exceeds' if beyond_limit else 'is within'} "
-                f"verdict.max_unobserved_fraction = {limit}"
-            )
 
 
 def _list_omissions(spec: RunSpec, evidence: RunEvidence) -> Iterator[str]:

@@ -9,7 +9,7 @@ from msgspec import Struct, field
 
 from stamphunt.model.accounting import Accounting
 from stamphunt.model.findings import FindingGroup
-from stamphunt.model.obligations import Obligations
+from stamphunt.model.obligations import HealsByAction, Obligations
 from stamphunt.model.run import FORMAT_VERSION
 from stamphunt.model.scenario_update import ScenarioUpdate
 from stamphunt.model.scripted_files import FileEvidence
@@ -114,7 +114,6 @@ class FaultEvidence(Struct, kw_only=True):
     unobserved_count: int = 0  # not tested, because a client host lost its outcomes at that time
     expects_effect: bool = False  # whether the scenario has server faults
     errors: list[str] = []  # one sentence per fault that could not be applied or undone
-    stall_seconds: float = 0.0  # the total time during which the environment was stalled
 
 
 class ProbeEvidence(Struct, kw_only=True):
@@ -153,6 +152,7 @@ class RunEvidence(Struct, kw_only=True):
     files: FileEvidence | None = None  # present once the scripted files are judged and audited
     obligations: Obligations = {}
     scenario_updates: list[ScenarioUpdate] = []
+    heals_by_action: HealsByAction = {}
 
     def sum_accounting(self, during_faults: bool = False) -> Accounting:
         """Add up the accounts of the blocks and of the scripted files."""

@@ -74,7 +74,8 @@ class VerdictSettings(Section, frozen=True, kw_only=True):
     min_narrow_bound_fraction: Fraction = 0.5  # of all operations, and of those during faults
     max_unchecked_fraction: Fraction = 0.1  # of each account, over the run and during faults
     max_unobserved_fraction: Fraction = 0.01  # of the obligations in an account
-    max_stall_fraction: Fraction = 0.5  # of the run's duration
+    needs_heal_per_action: bool = True
+    max_stall_fraction: Fraction = 0.5  # of the time until a heal; beyond it, that is unobserved
     min_fault_coverage: Fraction = 0.0  # of the fault transitions, over all runs of a campaign
 
 
