@@ -9,16 +9,19 @@ from xml.etree import ElementTree
 
 import pytest
 
-from benchmarks.support.scenarios import format_scenario, merge_settings
+from benchmarks.support.scenarios import merge_settings
 from stamphunt.deployment.campaign import combine_verdicts
 from stamphunt.model.campaign import CampaignRun
 from tests.support.command_line import run_stamphunt
 from tests.support.runs import COMMAND, SMALL_SCENARIO, wait_until
+from tests.support.unobserved import format_test_scenario
 
 
 def write_scenario(directory, **settings):
     path = directory / "scenario.toml"
-    path.write_text(format_scenario(merge_settings(SMALL_SCENARIO, {"duration": "4s", **settings})))
+    path.write_text(
+        format_test_scenario(merge_settings(SMALL_SCENARIO, {"duration": "4s", **settings}))
+    )
     return path
 
 

@@ -8,7 +8,10 @@ from stamphunt.audit.observer.shard import ShardObserver
 from stamphunt.judge.heal.checker import HealChecker
 from tests.support.simulation.whole_run.cases import Case, StoreBehavior, StoreDefect, TimedFault
 from tests.support.simulation.whole_run.pool import run_breaching_cases, run_cases
-from tests.support.simulation.whole_run.properties import select_heal_accounts
+from tests.support.simulation.whole_run.properties import (
+    is_passed_or_unobserved,
+    select_heal_accounts,
+)
 
 pytestmark = pytest.mark.slow
 
@@ -62,6 +65,9 @@ def test_timely_and_late_heal_under_a_fault_of_the_checker(fault, behavior, expe
     timely, late = run_twins(CASE._replace(timed_faults=(fault,) if fault else ()), **behavior)
     assert len(late.injections) == bool(fault) and late.heals.breaches
     assert [get_heal_counts(timely), get_heal_counts(late)] == expected
+    outcomes = {MET: "pass", VIOLATED: "fail", UNOBSERVED: "inconclusive"}
+    assert late.report.outcome == outcomes[expected[1]], late.report
+    assert is_passed_or_unobserved(timely) and not timely.report.finding_count, timely.report
     if expected[1] == VIOLATED:
         assert not late.heals.list_missed_breaches()
 
@@ -87,9 +93,9 @@ def break_method(owner, name):
         (HealChecker, "_apply_observation", "checker_error"),
     ],
 )
-def test_exception_in_the_new_path_is_unobserved_and_keeps_the_verdict(owner, name, reason):
+def test_exception_in_the_observer_or_the_rule_is_inconclusive(owner, name, reason):
     [result] = run_cases([CASE], functools.partial(break_method, owner, name))
     accounts = result.report.obligations
-    assert result.report.outcome == "pass"
+    assert (result.report.outcome, result.report.finding_count) == ("inconclusive", 0)
     for name in "heals", "sampled_writes":
         assert (accounts[name]["met"], list(accounts[name]["unobserved"])) == (0, [reason])

@@ -12,10 +12,6 @@ pytestmark = pytest.mark.slow
 LOST_HOST = 2
 
 
-def mark_open_defect(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 def run_damaging_case(case, variant):
     (result,) = run_cases([case], variant)
     if not result.damage_count or result.report.outcome == "error":

@@ -5,7 +5,7 @@ from operator import methodcaller
 
 import pytest
 
-from tests.independent.heal.test_temporary_replica_states import SparseLoadCase
+from tests.independent.heal.twins import SparseLoadCase
 from tests.support.simulation.whole_run.cases import DATA_SERVERS
 from tests.support.simulation.whole_run.pool import run_cases
 from tests.support.simulation.whole_run.run import SimulatedRun

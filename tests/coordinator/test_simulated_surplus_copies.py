@@ -5,7 +5,7 @@ from operator import methodcaller
 import pytest
 
 from tests.coordinator.test_simulated_known_limits import run_damaging_case
-from tests.independent.heal.test_temporary_replica_states import SparseLoadCase
+from tests.independent.heal.twins import SparseLoadCase
 from tests.support.simulation.whole_run import store
 from tests.support.simulation.whole_run.cases import DATA_SERVERS, HEAL_WINDOW, Case, StoreDefect
 from tests.support.simulation.whole_run.defects import DefectInjector

@@ -39,8 +39,8 @@ def test_any_machine_answers_during_and_after_a_run(tmp_path):
             run.wait_for_load_seconds(3)
             assert machines.query_json(3, "status")["verdict"] == "pending"
             assert machines.query_json(4, "explain", "f0", "0")["block"] == 0
-            assert_right_verdict(run, False)
-        assert machines.query_json(0, "status")["verdict"] == "pass"
+            verdict = assert_right_verdict(run, False)
+        assert machines.query_json(0, "status")["verdict"] == verdict["verdict"]
         assert machines.query_json(4, "explain", "f0", "1")["block"] == 1
         machines.launcher.send_signal(signal.SIGINT)
         machines.launcher.wait()

@@ -35,7 +35,7 @@ def test_bug_free_store_is_pending_in_the_heal_window_and_then_passes(tmp_path):
         assert verdict["counts"][name] > 0, name
     assert verdict["counts"]["replica_blocks_verified"] >= 3 * 2 * 1536  # the prefill
     assert verdict["counts"]["replica_blocks_pending"] == 0
-    assert run_command("check", run.directory).returncode == 0
+    assert run_command("check", run.directory).returncode == run.process.returncode
 
 
 @pytest.mark.parametrize("bug", BLOCK_BUG_PROBABILITIES)

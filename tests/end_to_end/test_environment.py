@@ -10,10 +10,10 @@ import psutil
 import pytest
 
 import stamphunt
-from benchmarks.support.scenarios import format_scenario
 from tests.support.command_line import run_stamphunt
 from tests.support.namespaces import enter_namespaces, mount_tmpfs
 from tests.support.runs import SMALL_SCENARIO, Run, is_alive, wait_until
+from tests.support.unobserved import format_test_scenario
 
 
 def mount_read_only(path):
@@ -85,7 +85,7 @@ def test_run_ends_although_its_clients_cannot_be_killed(request, tmp_path):
         "target": {"adapter": "posix", "mounts": [str(mount)], "replica_directories": [str(mount)]},
         "contract": {"heal_window": "2s"},
     }
-    scenario.write_text(format_scenario(settings))
+    scenario.write_text(format_test_scenario(settings))
     with Run(tmp_path).start(scenario) as run:
         run.wait_for_load_seconds(1)
         client = run.find_process("client-0")

@@ -6,10 +6,11 @@ from pathlib import Path
 
 import pytest
 
-from benchmarks.support.scenarios import format_scenario, merge_settings
+from benchmarks.support.scenarios import merge_settings
 from tests.support.namespaces import enter_namespaces
 from tests.support.plugins import install_adapters
 from tests.support.runs import Run
+from tests.support.unobserved import format_test_scenario
 
 
 def write_scenario(directory, settings):
@@ -21,7 +22,7 @@ def write_scenario(directory, settings):
         "workload": {"client_count": 2, "host_count": 1, "operation_timeout": "30s"},
     }
     path = directory / "scenario.toml"
-    path.write_text(format_scenario(merge_settings(defaults, settings)))
+    path.write_text(format_test_scenario(merge_settings(defaults, settings)))
     return path
 
 

@@ -13,6 +13,7 @@ from tests.end_to_end.test_release_cycle import create_posix_settings
 from tests.end_to_end.test_stopped_runs import read_status
 from tests.support.command_line import run_stamphunt
 from tests.support.runs import COMMAND, run_command, wait_until
+from tests.support.unobserved import format_test_scenario
 
 pytestmark = pytest.mark.slow
 
@@ -20,7 +21,7 @@ pytestmark = pytest.mark.slow
 def write_scenario(directory, duration, **changes):
     (store := directory / "store").mkdir()
     path = directory / "scenario.toml"
-    path.write_text(format_scenario(create_posix_settings(store, duration) | changes))
+    path.write_text(format_test_scenario(create_posix_settings(store, duration) | changes))
     return path
 
 

@@ -9,11 +9,11 @@ import tarfile
 
 import pytest
 
-from benchmarks.support.scenarios import format_scenario
 from tests.end_to_end.test_release_cycle import create_posix_settings, create_run, start_posix_run
 from tests.support.command_line import run_stamphunt
 from tests.support.namespaces import require_root
 from tests.support.runs import COMMAND, run_command, wait_until
+from tests.support.unobserved import format_test_scenario
 
 pytestmark = pytest.mark.slow
 
@@ -94,7 +94,7 @@ def test_refused_continuation_keeps_the_files_and_can_be_continued(tmp_path, sto
     contents = {path: path.read_bytes() for path in store.glob("*/f?")}
     settings = create_posix_settings(store, "1s")
     settings["target"]["replica_directories"] = [str(clone)]
-    (scenario := tmp_path / "clone.toml").write_text(format_scenario(settings))
+    (scenario := tmp_path / "clone.toml").write_text(format_test_scenario(settings))
     options = "--continue-from", directory, "--output-directory", tmp_path / "refused"
     assert "preflight check failed" in run_stamphunt("run", scenario, *options, exit_code=2).stderr
     assert {path: path.read_bytes() for path in store.glob("*/f?")} == contents
@@ -151,7 +151,7 @@ def test_damaged_run_description_is_refused(directory):
 
 def test_output_directory_whose_name_is_not_utf8(tmp_path, store):
     (scenario := tmp_path / "s.toml").write_text(
-        format_scenario(create_posix_settings(store, "1s"))
+        format_test_scenario(create_posix_settings(store, "1s"))
     )
     directory = tmp_path / os.fsdecode(b"r\xe9sultat")
     result = run_stamphunt("run", scenario, "--output-directory", directory, "--json")
@@ -199,7 +199,9 @@ def test_failed_verification_outlasts_a_later_pass(tmp_path, store, directory):
 
 def test_campaign_stops_on_a_full_disk_and_loses_no_seed(tmp_path, store):
     require_root()
-    (tmp_path / "scenario.toml").write_text(format_scenario(create_posix_settings(store, "1s")))
+    (tmp_path / "scenario.toml").write_text(
+        format_test_scenario(create_posix_settings(store, "1s"))
+    )
     script = """
         mkdir out && mount -t tmpfs -o size=400m tmpfs out
         "$@" scenario.toml --seeds 1-3 &

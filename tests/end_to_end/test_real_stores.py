@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 
 from benchmarks.support.scenarios import (
-    format_scenario,
     merge_settings,
     read_json_lines,
     run_scenario,
@@ -27,6 +26,7 @@ from tests.support.real_stores import (
     read_example,
 )
 from tests.support.runs import Run, run_command
+from tests.support.unobserved import format_test_scenario
 
 BLOCK_SIZE = 4096
 # With several servers down at once, MooseFS can lose chunks, and GlusterFS writes.
@@ -45,7 +45,7 @@ def start_example(directory, store_name, scenario_name, **overrides):
     settings = merge_settings(read_example(store_name, scenario_name), overrides)
     if store_name == "moosefs":  # a second mount can return old data
         settings["target"]["mounts"][1:], settings["waivers"] = [], []
-    (path := directory / "scenario.toml").write_text(format_scenario(settings))
+    (path := directory / "scenario.toml").write_text(format_test_scenario(settings))
     return Run(directory).start(path, "--host-config", HOST_CONFIG_PATH)
 
 
@@ -182,7 +182,7 @@ def test_second_run_continues_after_a_restart_and_a_replaced_brick(request, tmp_
     if not enter_store(request, "gluster", SERVER_COUNT=3):
         return
     settings = merge_settings(read_example("gluster"), {"contract": {"heal_window": "4s"}})
-    (tmp_path / "long.toml").write_text(format_scenario({**settings, "duration": "10min"}))
+    (tmp_path / "long.toml").write_text(format_test_scenario({**settings, "duration": "10min"}))
     with Run(tmp_path) as run:
         run.start(tmp_path / "long.toml").wait_for_load_seconds(3)
         assert run_command("finish", run.directory).returncode == 0

@@ -5,10 +5,10 @@ import shutil
 import signal
 import subprocess
 
-from benchmarks.support.scenarios import format_scenario
 from tests.support.etcd import requires_etcd
 from tests.support.machines import Machines
 from tests.support.runs import COMMAND, Run, run_command
+from tests.support.unobserved import format_test_scenario
 
 KILL = {"at": "0.5s", "action": "kill", "nodes": [0], "duration": "1s"}
 REFERENCE = {"duration": "3s", "contract": {"heal_window": "6s"}, "faults": [KILL]}
@@ -36,7 +36,7 @@ def create_posix_settings(store, duration):
 
 def start_posix_run(run, store, duration, *arguments):
     path = run.directory.with_suffix(".toml")
-    path.write_text(format_scenario(create_posix_settings(store, duration)))
+    path.write_text(format_test_scenario(create_posix_settings(store, duration)))
     return run.start(path, *arguments)
 
 
@@ -52,7 +52,7 @@ def test_running_run_is_finished_and_continued_after_a_restart_of_the_store(tmp_
         result = run_command("finish", first.directory, "--json")
         verdict = first.wait_for_verdict("pass")
     assert (result.returncode, json.loads(result.stdout)) == (0, verdict)
-    assert "of the planned 72 h" in verdict["reasons"][1]
+    assert any("of the planned 72 h" in reason for reason in verdict["reasons"])
 
     with create_run(tmp_path, "second") as second:
         second.start_scenario(REFERENCE, "--continue-from", first.directory)

@@ -5,10 +5,10 @@ import sys
 
 import pytest
 
-from benchmarks.support.scenarios import format_scenario
 from stamphunt.model.scripted_files import ALL_FILE_OPERATIONS
 from tests.support.namespaces import REPOSITORY, enter_namespaces, mount_tmpfs
 from tests.support.runs import Run
+from tests.support.unobserved import format_test_scenario
 
 # Clients keep the old file system open, so a copy of its disk is mounted in its place.
 SHUTDOWN_COMMAND = f"PYTHONPATH={REPOSITORY} {sys.executable} -m tests.support.disk_shutdown"
@@ -21,7 +21,7 @@ power_on = "mountpoint -q store || {{ mv new.img disk.img && mount -o OPTIONS di
 
 
 def start_settings(tmp_path, settings, *arguments):
-    (path := tmp_path / "scenario.toml").write_text(format_scenario(settings))
+    (path := tmp_path / "scenario.toml").write_text(format_test_scenario(settings))
     return Run(tmp_path).start(path, *arguments)
 
 

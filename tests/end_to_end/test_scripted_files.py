@@ -7,10 +7,11 @@ import signal
 import pytest
 
 from benchmarks.scripted_files import get_script_key
-from benchmarks.support.scenarios import format_scenario, read_json_lines
+from benchmarks.support.scenarios import read_json_lines
 from stamphunt.filestore.tree.messages import ORPHAN_SUFFIX
 from stamphunt.model.scripted_files import ALL_FILE_OPERATIONS
 from tests.support.runs import Run, is_alive, run_command, wait_until
+from tests.support.unobserved import format_test_scenario
 from tests.support.verdicts import create_fault
 
 FILES = {"block_writes_per_second": 200, "files": {"steps_per_second": 600}}
@@ -84,7 +85,7 @@ def start_posix_run(directory, store, files, *arguments):
             **({} if files is None else {"files": files}),
         },
     }
-    (path := directory / "scenario.toml").write_text(format_scenario(settings))
+    (path := directory / "scenario.toml").write_text(format_test_scenario(settings))
     return Run(directory).start(path, *arguments)
 
 
@@ -202,7 +203,7 @@ def test_adapter_without_file_operations_passes_unless_they_are_listed(tmp_path)
     for files, exit_code in (({}, 0), ({"operations": ["append"]}, 2)):
         workload = {"client_count": 2, "file_count": 2, "file_size": "1MiB", "files": files}
         settings = {"duration": "2s", "target": {"adapter": "memory"}, "workload": FILES | workload}
-        path.write_text(format_scenario(settings))
+        path.write_text(format_test_scenario(settings))
         result = run_command("run", path, "--output-directory", tmp_path / str(exit_code))
         assert result.returncode == exit_code, result.stdout + result.stderr
         assert "supports no file operation" in result.stdout + result.stderr

@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from benchmarks.support.scenarios import format_scenario, merge_settings
+from benchmarks.support.scenarios import merge_settings
 from tests.support.namespaces import REPOSITORY
 from tests.support.real_stores import (
     SHARDED,
@@ -16,6 +16,7 @@ from tests.support.real_stores import (
     read_example,
 )
 from tests.support.runs import Run, run_command
+from tests.support.unobserved import format_test_scenario
 
 MAX_FINDINGS_PER_STEP = 0.01
 BASIC_OPERATIONS = ["append", "write", "truncate", "rename", "replace", "unlink", "directory"]
@@ -32,7 +33,7 @@ def run_until(tmp_path, store_name, predicate, **overrides):
     settings = merge_settings(
         read_example(store_name), {"duration": "10min", "workload": {"files": {}}} | overrides
     )
-    (path := tmp_path / "scenario.toml").write_text(format_scenario(settings))
+    (path := tmp_path / "scenario.toml").write_text(format_test_scenario(settings))
     with Run(tmp_path).start(path) as run:
         run.wait_for_load_seconds(15)
         run.wait_for_status(lambda _: predicate(read_complete_findings(run)))

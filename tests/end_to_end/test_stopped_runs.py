@@ -10,10 +10,10 @@ import subprocess
 
 import pytest
 
-from benchmarks.support.scenarios import format_scenario
 from tests.end_to_end.test_release_cycle import create_posix_settings, create_run, start_posix_run
 from tests.support.command_line import run_stamphunt
 from tests.support.runs import COMMAND, wait_until
+from tests.support.unobserved import format_test_scenario
 
 pytestmark = pytest.mark.slow
 
@@ -51,7 +51,7 @@ def list_finding_keys(run):
 
 def write_posix_scenario(directory, store, duration):
     path = directory / "scenario.toml"
-    path.write_text(format_scenario(create_posix_settings(store, duration)))
+    path.write_text(format_test_scenario(create_posix_settings(store, duration)))
     return path
 
 

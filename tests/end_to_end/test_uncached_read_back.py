@@ -3,9 +3,10 @@
 import mmap
 import subprocess
 
-from benchmarks.support.scenarios import format_scenario, read_json_lines
+from benchmarks.support.scenarios import read_json_lines
 from tests.support.namespaces import enter_namespaces
 from tests.support.runs import Run, run_command
+from tests.support.unobserved import format_test_scenario
 
 
 def test_damage_behind_the_page_cache_is_found(request, tmp_path):
@@ -29,7 +30,7 @@ def test_damage_behind_the_page_cache_is_found(request, tmp_path):
             "files": {"operations": ["append"]},
         },
     }
-    (path := tmp_path / "scenario.toml").write_text(format_scenario(settings))
+    (path := tmp_path / "scenario.toml").write_text(format_test_scenario(settings))
     with Run(tmp_path).start(path) as run:
         run.wait_for_verdict("pass")
     damaged_path = max(store.glob("*/s*/*"), key=lambda item: item.stat().st_size)

@@ -2,8 +2,8 @@
 
 import os
 
-from benchmarks.support.scenarios import format_scenario
 from tests.support.runs import Run, run_command, wait_until
+from tests.support.unobserved import format_test_scenario
 
 
 def test_listed_name_that_is_not_utf8_is_a_finding(tmp_path):
@@ -21,7 +21,7 @@ def test_listed_name_that_is_not_utf8_is_a_finding(tmp_path):
             "files": {},
         },
     }
-    (path := tmp_path / "scenario.toml").write_text(format_scenario(settings))
+    (path := tmp_path / "scenario.toml").write_text(format_test_scenario(settings))
     with Run(tmp_path).start(path) as run:
         directory = wait_until(lambda: next(store.glob("*/s*-0"), None))
         (directory / os.fsdecode(b"7.\xe1")).touch()

@@ -21,6 +21,7 @@ UNTIMED_LIMITS = {
     "max_stall_fraction": 1,
     "max_unchecked_fraction": 1,
     "max_unobserved_fraction": 1,
+    "needs_heal_per_action": False,
 }
 FIRST = {"duration": "1h", "workload": {"block_writes_per_second": 100}, "verdict": UNTIMED_LIMITS}
 CHANGED = FIRST | {

@@ -1,9 +1,9 @@
 """Damage that a waiver's `action` covered stays waived in a continuation."""
 
-from benchmarks.support.scenarios import format_scenario
 from stamphunt.model.findings import FindingKind
 from tests.end_to_end.test_release_cycle import create_posix_settings, create_run
 from tests.support.runs import run_command
+from tests.support.unobserved import format_test_scenario
 
 KINDS = "replica_mismatch", "stale_read", "lost_write", "late_heal"
 SETTINGS = {
@@ -35,7 +35,9 @@ def test_only_the_earlier_runs_damage_is_waived(tmp_path):
     kinds = map(str, FindingKind)  # the script's kind of damage depends on whether it has ended
     settings["waivers"] = [{"kind": kind, "action": "kill", "reason": "known"} for kind in kinds]
     faults = [{"at": "0.5s", "action": "kill", "nodes": [0], "duration": "3s"}]
-    (path := tmp_path / "scenario.toml").write_text(format_scenario(settings | {"faults": faults}))
+    (path := tmp_path / "scenario.toml").write_text(
+        format_test_scenario(settings | {"faults": faults})
+    )
     with create_run(tmp_path, "first").start(path, "--host-config", hooks_path) as first:
         first.wait_for_phase("drain")
         (directory,) = store.iterdir()
@@ -48,7 +50,7 @@ def test_only_the_earlier_runs_damage_is_waived(tmp_path):
     damaged = {store / item["file"] for item in first.read_findings()}
     assert damaged == {directory / "f0", script_path}
 
-    path.write_text(format_scenario(settings))
+    path.write_text(format_test_scenario(settings))
     with create_run(tmp_path, "second").start(path, "--continue-from", first.directory) as second:
         second.wait_for_verdict("pass")
     for command in ("verify", "check"):

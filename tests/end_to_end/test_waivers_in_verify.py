@@ -2,8 +2,9 @@
 
 import os
 
-from benchmarks.support.scenarios import format_scenario, read_json_lines
+from benchmarks.support.scenarios import read_json_lines
 from tests.support.runs import Run, run_command
+from tests.support.unobserved import format_test_scenario
 
 
 def zero_file(path):
@@ -33,7 +34,7 @@ def run_with_waived_damage(tmp_path, kinds, damage_files):
         "faults": [{"at": "0.5s", "action": "kill", "nodes": [0], "duration": "3s"}],
         "waivers": [{"kind": kind, "action": "kill", "reason": "known"} for kind in kinds],
     }
-    (path := tmp_path / "scenario.toml").write_text(format_scenario(settings))
+    (path := tmp_path / "scenario.toml").write_text(format_test_scenario(settings))
 
     def run_verify(expected_code):
         result = run_command("verify", run.directory, "--host-config", hooks_path)

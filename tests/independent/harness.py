@@ -8,12 +8,13 @@ from collections import Counter
 
 import psutil
 
-from benchmarks.support.scenarios import format_scenario, merge_settings
+from benchmarks.support.scenarios import merge_settings
 from tests.independent import oracle
 from tests.independent.stamps import make_stamp
 from tests.independent.store import READ_DEFECTS, REPLICAS
 from tests.support.plugins import install_adapters
 from tests.support.runs import Run, is_alive, run_command, wait_until
+from tests.support.unobserved import format_test_scenario
 
 ADAPTERS = {
     "recorded_reference": "tests.independent.recording_adapters:RecordedReferenceTarget",
@@ -103,7 +104,7 @@ class RecordedRun(Run):
 
     def start_settings(self, settings, *arguments):
         path = self.directory.with_suffix(".toml")
-        path.write_text(format_scenario(settings))
+        path.write_text(format_test_scenario(settings))
         return self.start(path, *arguments)
 
     def select_processes(self, *prefixes):

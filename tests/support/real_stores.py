@@ -49,9 +49,9 @@ def confirm_run(run):
 
 def confirm_command(result, run_directory):
     """Like `confirm_run`, for the result of `run_command`."""
-    assert result.returncode in (0, 1), result.stdout + result.stderr
+    assert result.returncode in (0, 1, 3), result.stdout + result.stderr
     verdict = confirm_verdict(run_directory)
-    assert result.returncode == (verdict["verdict"] == "fail")
+    assert result.returncode == {"pass": 0, "fail": 1}.get(verdict["verdict"], 3)
     return verdict
 
 

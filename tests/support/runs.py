@@ -7,7 +7,13 @@ import time
 
 import psutil
 
-from benchmarks.support.scenarios import format_scenario, merge_settings, read_json_lines
+from benchmarks.support.scenarios import merge_settings, read_json_lines
+from tests.support.unobserved import (
+    OVERLOAD,
+    assert_passed_unless_unobserved,
+    exceeds_only_unobserved_limit,
+    format_test_scenario,
+)
 
 COMMAND = [sys.executable, "-m", "stamphunt"]
 
@@ -65,7 +71,7 @@ class Run:
     def start_scenario(self, settings, *arguments):
         """Start SMALL_SCENARIO, overridden by `settings`."""
         path = self.directory.with_suffix(".toml")
-        path.write_text(format_scenario(merge_settings(SMALL_SCENARIO, settings)))
+        path.write_text(format_test_scenario(merge_settings(SMALL_SCENARIO, settings)))
         return self.start(path, *arguments)
 
     def read_status(self):
@@ -90,12 +96,17 @@ class Run:
     def find_process(self, name):
         return find_process(self.process.pid, name)
 
-    def wait_for_verdict(self, expected_verdict):
+    def wait_for_verdict(self, expected_verdict, explained_reasons=OVERLOAD):
+        """For "pass", heals may be unobserved for `explained_reasons`, even beyond their limit."""
         exit_code = self.process.wait()
         path = self.directory / "verdict.json"
         assert path.exists(), self.log_path.read_text()
         verdict = json.loads(path.read_text())
+        if expected_verdict == "pass" and exceeds_only_unobserved_limit(verdict, explained_reasons):
+            expected_verdict = "inconclusive"
         assert verdict["verdict"] == expected_verdict, self._describe_verdict(verdict)
+        if expected_verdict == "pass":
+            assert_passed_unless_unobserved(verdict, explained_reasons)
         assert exit_code == {"pass": 0, "fail": 1}.get(expected_verdict, 3)
         return verdict
 

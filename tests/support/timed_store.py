@@ -23,7 +23,7 @@ from pathlib import Path
 import numpy as np
 from msgspec import Struct
 
-from benchmarks.support.scenarios import format_scenario, merge_settings
+from benchmarks.support.scenarios import merge_settings
 from stamphunt.journal.archive import Archive
 from stamphunt.judge.ordering.batch_format import view_log
 from stamphunt.model.layout import split_address
@@ -36,6 +36,7 @@ from stamphunt.targets.registry import get_options
 from stamphunt.targets.threaded import ThreadedSession
 from tests.support.plugins import install_adapters
 from tests.support.runs import Run, run_command
+from tests.support.unobserved import format_test_scenario
 
 BLOCK_SIZE = 4096
 FIRST_BULK_SESSION = 1 << 32
@@ -315,7 +316,7 @@ class TimedRun(Run):
     def start_scenario(self, settings, *arguments):
         path = self.directory.with_suffix(".toml")
         settings = merge_settings(SETTINGS | {"target": self._target}, settings)
-        path.write_text(format_scenario(settings))
+        path.write_text(format_test_scenario(settings))
         return self.start(path, *arguments)
 
     def read_calls(self):

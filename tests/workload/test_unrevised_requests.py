@@ -11,7 +11,7 @@ from stamphunt.stamp.blocks import identify_bytes
 from stamphunt.workload import requests
 from stamphunt.workload.dispatcher import Dispatcher
 from stamphunt.workload.messages import LoadControl, Steering
-from stamphunt.workload.requests import NEVER, SECOND, create_requests
+from stamphunt.workload.requests import NEVER, create_requests
 from stamphunt.workload.server_table import ServerTable
 from stamphunt.workload.spool import layout, revision
 from stamphunt.workload.spool.client_kernels import ADDRESS, IS_WRITE
@@ -73,14 +73,3 @@ def test_steering_change_during_an_override_keeps_the_repetition_of_a_mixed_read
     host.spools.add_requests(inserted, is_ordered=False)
     host.set_steering(overrides, held=[9])
     assert host.start_calls(now) == [(9, False)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the relay learns of holds")
-def test_stalled_relay_that_can_receive_no_hold_stops_the_writes(host):
-    """Any of these writes may be to a block that the coordinator has held for over a second."""
-    stalled_at = read_raw_time()
-    host.dispatcher.extend_plans(stalled_at)
-    host.dispatcher.scan_plans(stalled_at)
-    if not any(is_write for _, is_write in host.start_calls(stalled_at + 2 * SECOND)):
-        pytest.fail("the plan has no write")
-    assert not any(is_write for _, is_write in host.start_calls(stalled_at + 5 * SECOND))

@@ -7,9 +7,10 @@ import threading
 
 import pytest
 
-from benchmarks.support.scenarios import format_scenario, merge_settings
+from benchmarks.support.scenarios import merge_settings
 from tests.end_to_end.test_release_cycle import create_posix_settings
 from tests.support.command_line import run_stamphunt
+from tests.support.unobserved import format_test_scenario
 
 pytestmark = pytest.mark.slow
 
@@ -53,7 +54,7 @@ def arguments(tmp_path):
         "faults": [{"at": "1s", "action": "pause", "nodes": [1], "duration": "1s"}],
     }
     settings = merge_settings(create_posix_settings(replicas[0], "3s"), overrides)
-    (tmp_path / "scenario.toml").write_text(format_scenario(settings))
+    (tmp_path / "scenario.toml").write_text(format_test_scenario(settings))
     (tmp_path / "host.toml").write_text(HOOKS)
     is_stopped = threading.Event()
     (thread := threading.Thread(target=replicate_files, args=(tmp_path, is_stopped))).start()

@@ -4,18 +4,18 @@ import subprocess
 
 import pytest
 
-from benchmarks.support.scenarios import format_scenario
 from tests.cli.test_campaign import read_json, write_scenario
 from tests.end_to_end.test_release_cycle import create_posix_settings, create_run, start_posix_run
 from tests.support.command_line import run_stamphunt
 from tests.support.runs import COMMAND, wait_until
+from tests.support.unobserved import format_test_scenario
 
 
 # A campaign runs the scenario that it was given, also from a pipe.
 @pytest.mark.parametrize("name", ["scenario.toml", "/dev/stdin"])
 def test_campaign_saves_its_scenario_or_refuses_it(tmp_path, name):
     (store := tmp_path / "store").mkdir()
-    text = format_scenario(create_posix_settings(store, "1s"))
+    text = format_test_scenario(create_posix_settings(store, "1s"))
     (tmp_path / "scenario.toml").write_text(text)
     directory = tmp_path / "campaign"
     command = [*COMMAND, "campaign", name, "--seeds=1", "--output-directory", directory]

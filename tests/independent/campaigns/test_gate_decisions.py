@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from benchmarks.support.scenarios import format_scenario, merge_settings
+from benchmarks.support.scenarios import merge_settings
 from stamphunt.targets.posix import PosixOptions, PosixTarget
 from stamphunt.targets.registry import get_options
 from stamphunt.targets.threaded import ThreadedSession
@@ -15,6 +15,7 @@ from tests.end_to_end.test_release_cycle import create_posix_settings
 from tests.independent.oracle import FIRST_BULK_SESSION
 from tests.support.command_line import run_stamphunt
 from tests.support.plugins import install_adapters
+from tests.support.unobserved import format_test_scenario
 
 ADAPTER = "tests.independent.campaigns.test_gate_decisions:SelectableTarget"
 BLOCK_SIZE = 4096
@@ -77,7 +78,7 @@ def run_campaign(tmp_path):
 
     def run_campaign(name, settings, *arguments, exit_code, seeds="1"):
         (path := tmp_path / f"{name}.toml").write_text(
-            format_scenario(merge_settings(defaults, settings))
+            format_test_scenario(merge_settings(defaults, settings))
         )
         options = ["--json", "--extra-runs=0", f"--seeds={seeds}", f"--output-directory={name}"]
         keywords = {"exit_code": exit_code, "env": environment, "cwd": tmp_path}
@@ -117,7 +118,7 @@ def test_waiver_accepts_a_defect_that_the_baseline_lacks(run_campaign):
 def test_finish_of_a_campaign_fails_after_a_failed_verification(tmp_path):
     (store := tmp_path / "store").mkdir()
     (path := tmp_path / "scenario.toml").write_text(
-        format_scenario(create_posix_settings(store, "1s"))
+        format_test_scenario(create_posix_settings(store, "1s"))
     )
     directory = tmp_path / "campaign"
     run_stamphunt("campaign", path, "--seeds=1", "--keep-files", "--output-directory", directory)

@@ -6,7 +6,6 @@ import tarfile
 
 import pytest
 
-from benchmarks.support.scenarios import format_scenario
 from tests.end_to_end.test_release_cycle import create_run, start_posix_run
 from tests.independent.campaigns import test_gate_decisions
 from tests.independent.campaigns.test_gate_decisions import ADAPTER, CORRUPT
@@ -18,6 +17,7 @@ from tests.independent.continuation.test_interrupted_verification import (
 from tests.support.command_line import run_stamphunt
 from tests.support.plugins import install_adapters
 from tests.support.runs import COMMAND, SMALL_SCENARIO, wait_until
+from tests.support.unobserved import format_test_scenario
 
 pytestmark = pytest.mark.slow
 
@@ -76,7 +76,7 @@ def killed_campaign(tmp_path):
     """Return the directory of a campaign that was killed after its run had a finding."""
     directory = tmp_path / "campaign"
     settings = {"duration": "1h"}
-    (path := tmp_path / "scenario.toml").write_text(format_scenario(SMALL_SCENARIO | settings))
+    (path := tmp_path / "scenario.toml").write_text(format_test_scenario(SMALL_SCENARIO | settings))
     arguments = path, "--seeds=1", "--bug=stale_replica=0.1", "--output-directory", directory
     status_path = directory / "seed-1" / "status.json"
     with subprocess.Popen([*COMMAND, "campaign", *arguments]) as campaign:

@@ -5,12 +5,13 @@ import threading
 
 import pytest
 
-from benchmarks.support.scenarios import format_scenario, merge_settings
+from benchmarks.support.scenarios import merge_settings
 from tests.end_to_end.test_release_cycle import create_posix_settings
 from tests.independent.commands.test_leftover_faults import HOOKS, replicate_files
 from tests.support.etcd import requires_etcd
 from tests.support.machines import Machines
 from tests.support.runs import COMMAND
+from tests.support.unobserved import format_test_scenario
 
 pytestmark = [pytest.mark.slow, requires_etcd]
 
@@ -36,7 +37,7 @@ class MirroredCluster(Machines):
         }
         settings = merge_settings(create_posix_settings(replicas[0], "3s"), defaults)
         (path := self.directory / "scenario.toml").write_text(
-            format_scenario(merge_settings(settings, overrides))
+            format_test_scenario(merge_settings(settings, overrides))
         )
         return path, f"--cluster={self.cluster_file}"
 

@@ -15,6 +15,7 @@ from tests.independent.clusters.test_cluster_commands import MirroredCluster
 from tests.support.etcd import requires_etcd
 from tests.support.machines import Machines
 from tests.support.runs import COMMAND, Run, wait_until
+from tests.support.unobserved import format_test_scenario
 
 pytestmark = [pytest.mark.slow, requires_etcd]
 
@@ -47,7 +48,7 @@ def run_without_client_machine(machines, directory):
     (store := directory / "store").mkdir()
     overrides = {"audit": {"final_timeout": "15s"}, "workload": {"operation_timeout": "1s"}}
     settings = merge_settings(create_posix_settings(store, "1h"), overrides)
-    (directory / "scenario.toml").write_text(format_scenario(settings))
+    (directory / "scenario.toml").write_text(format_test_scenario(settings))
     command, output_directory = [*machines.hub_prefix, *COMMAND], directory / "run"
     options = f"--cluster={machines.cluster_file}", f"--output-directory={output_directory}"
     log_path = output_directory / "logs" / "coordinator-0.log"

@@ -9,9 +9,10 @@ import time
 import psutil
 import pytest
 
-from benchmarks.support.scenarios import format_scenario, merge_settings
+from benchmarks.support.scenarios import merge_settings
 from tests.end_to_end.test_release_cycle import create_posix_settings
 from tests.support.runs import COMMAND, run_command, wait_until
+from tests.support.unobserved import format_test_scenario
 
 pytestmark = pytest.mark.slow
 
@@ -39,7 +40,7 @@ def arguments(tmp_path):
         "faults": [{"at": "1s", "action": "pause", "nodes": [1], "duration": "1s"}],
     }
     settings = merge_settings(create_posix_settings(replicas[0], "3s"), overrides)
-    (tmp_path / "scenario.toml").write_text(format_scenario(settings))
+    (tmp_path / "scenario.toml").write_text(format_test_scenario(settings))
     (tmp_path / "host.toml").write_text(HOOKS)
     is_stopped = threading.Event()
     (thread := threading.Thread(target=replicate_files, args=(tmp_path, is_stopped))).start()
@@ -89,7 +90,7 @@ def test_next_seed_waits_for_the_heal_window_of_an_external_fault(tmp_path):
     (store := tmp_path / "store").mkdir()
     overrides = {"contract": {"heal_window": "12s"}}
     settings = merge_settings(create_posix_settings(store, "1h"), overrides)
-    (path := tmp_path / "scenario.toml").write_text(format_scenario(settings))
+    (path := tmp_path / "scenario.toml").write_text(format_test_scenario(settings))
     option = f"--output-directory={tmp_path / 'campaign'}"
     status, next_log = tmp_path / "campaign/seed-1/status.json", tmp_path / "campaign/seed-2.log"
     with subprocess.Popen([*COMMAND, "campaign", path, "--seeds=1-2", option]) as campaign:

@@ -6,7 +6,6 @@ import subprocess
 
 import pytest
 
-from benchmarks.support.scenarios import format_scenario
 from stamphunt.model.output_files import COMMIT_MARKS_DIRECTORY
 from stamphunt.runtime.commit_marks import lacks_commits, remove_commit_marks
 from stamphunt.runtime.run_directory import read_spec
@@ -17,6 +16,7 @@ from tests.independent.commands.test_crashed_directories import (
     kill_run,
 )
 from tests.support.runs import COMMAND, run_command, wait_until
+from tests.support.unobserved import format_test_scenario
 
 pytestmark = pytest.mark.slow
 
@@ -47,7 +47,9 @@ def test_moved_does_not_delete_the_commit_marks_through_a_copy(tmp_path):
 
 
 def create_interrupted_campaign(tmp_path, store):
-    (path := tmp_path / "run.toml").write_text(format_scenario(create_posix_settings(store, "1h")))
+    (path := tmp_path / "run.toml").write_text(
+        format_test_scenario(create_posix_settings(store, "1h"))
+    )
     directory = tmp_path / "campaign"
     command = [*COMMAND, "campaign", path, "--seeds=1", "--output-directory", directory]
     with subprocess.Popen(command) as process:

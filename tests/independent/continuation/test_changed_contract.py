@@ -4,12 +4,13 @@ import json
 
 import pytest
 
-from benchmarks.support.scenarios import format_scenario, merge_settings
+from benchmarks.support.scenarios import merge_settings
 from tests.independent.harness import ADAPTERS, make_fault
 from tests.independent.stores.file_base import ReplicatedFileStore
 from tests.independent.stores.runs import SETTINGS
 from tests.support.plugins import install_adapters
 from tests.support.runs import Run
+from tests.support.unobserved import format_test_scenario
 
 pytestmark = pytest.mark.slow
 
@@ -32,7 +33,7 @@ class LosesUnsyncedAppend(ReplicatedFileStore):
 def run_scenario(directory, environment, settings, *arguments):
     """Return the number of findings. A refused run has none."""
     directory.mkdir()
-    (path := directory / "scenario.toml").write_text(format_scenario(settings))
+    (path := directory / "scenario.toml").write_text(format_test_scenario(settings))
     with Run(directory, environment=environment).start(path, *arguments) as run:
         if run.process.wait() == 2 and "sync_reports_loss" in run.log_path.read_text():
             return 0

@@ -9,7 +9,6 @@ from copy import deepcopy
 
 import pytest
 
-from benchmarks.support.scenarios import format_scenario
 from stamphunt.model.layout import split_address
 from stamphunt.model.output_files import OWNER_TOKENS_FILE
 from stamphunt.runtime.run_directory import read_spec
@@ -23,6 +22,7 @@ from tests.independent.audit.test_probe_file_gaps import (
 from tests.independent.stores.base import create_error
 from tests.independent.stores.protocol import BLOCK_SIZE, SERVERS
 from tests.support.runs import COMMAND
+from tests.support.unobserved import format_test_scenario
 
 pytestmark = pytest.mark.slow
 
@@ -108,7 +108,7 @@ def test_findings_of_a_refused_verification_count_once_the_owner_record_is_reada
         if follow_up == "changed_contract":
             settings = tomllib.loads(scenario_path.read_text())
             settings.setdefault("contract", {})["heal_window"] = "4s"
-            scenario_path.write_text(format_scenario(settings))
+            scenario_path.write_text(format_test_scenario(settings))
             if is_corrupt:
                 assert_exit_code(run, REFUSAL_EXIT_CODE, *command)
                 command = "verify", copy

@@ -7,9 +7,10 @@ from pathlib import Path
 
 import pytest
 
-from benchmarks.support.scenarios import format_scenario, merge_settings
+from benchmarks.support.scenarios import merge_settings
 from tests.support.real_stores import SHARDED, STORE_DIRECTORY, confirm_command, enter_store
 from tests.support.runs import run_command
+from tests.support.unobserved import format_test_scenario
 
 pytestmark = pytest.mark.slow
 
@@ -30,7 +31,7 @@ SETTINGS = {
 
 def run_scenario(tmp_path, overrides):
     (path := tmp_path / "scenario.toml").write_text(
-        format_scenario(merge_settings(SETTINGS, overrides))
+        format_test_scenario(merge_settings(SETTINGS, overrides))
     )
     return run_command("run", path, "--output-directory", tmp_path / "run")
 

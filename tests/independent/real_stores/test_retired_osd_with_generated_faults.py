@@ -5,11 +5,12 @@ import subprocess
 
 import pytest
 
-from benchmarks.support.scenarios import format_scenario, merge_settings
+from benchmarks.support.scenarios import merge_settings
 from stamphunt.targets.store_queries import run_program
 from tests.independent.real_stores.test_gluster_absent_files import SETTINGS
 from tests.support.real_stores import STORE_DIRECTORY, call_store, enter_store
 from tests.support.runs import run_command
+from tests.support.unobserved import format_test_scenario
 
 
 @pytest.mark.slow
@@ -28,7 +29,7 @@ def test_osd_that_is_down_and_out_needs_no_hooks(request, tmp_path, has_hooks):
     target = {"adapter": "cephfs", "osd_template": f"{STORE_DIRECTORY}/disk{{id}}"}
     overrides = {"target": target, "fault_generator": {"actions": ["pause"]}}
     path = tmp_path / "scenario.toml"
-    path.write_text(format_scenario(merge_settings(SETTINGS, overrides)))
+    path.write_text(format_test_scenario(merge_settings(SETTINGS, overrides)))
     arguments = "--host-config", hooks, "--output-directory", tmp_path / "run"
     result = run_command("run", path, *arguments)
     assert result.returncode != 2, result.stderr

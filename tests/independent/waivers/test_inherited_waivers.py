@@ -11,6 +11,7 @@ from tests.end_to_end.test_release_cycle import create_posix_settings, create_ru
 from tests.independent.continuation import test_interrupted_verification as verification
 from tests.support.command_line import run_stamphunt
 from tests.support.runs import run_command
+from tests.support.unobserved import format_test_scenario
 
 BLOCK_SIZE = 4096
 FILE_SIZE = 1 << 20
@@ -50,7 +51,7 @@ def run_with_fault(tmp_path, settings, action, damage_file, *arguments):
     hooks_path.write_text(format_scenario({"hooks": hooks}))
     faults = [{"at": "0.2s", "action": action, "nodes": [0], "duration": "2.5s"}]
     path = run.directory.with_suffix(".toml")
-    path.write_text(format_scenario(settings | {"faults": faults}))
+    path.write_text(format_test_scenario(settings | {"faults": faults}))
     with run.start(path, "--host-config", hooks_path, *arguments):
         run.wait_for_phase("drain")
         damage_file(*tmp_path.glob("store/*/f0"))
@@ -108,7 +109,7 @@ def test_damage_that_the_read_back_found_stays_waived(tmp_path, compare_replicas
     )
     assert first.wait_for_verdict("pass")["waived_finding_count"]
     assert run_command("verify", first.directory).returncode == 0
-    (path := tmp_path / "second.toml").write_text(format_scenario(settings))
+    (path := tmp_path / "second.toml").write_text(format_test_scenario(settings))
     with create_run(tmp_path, "second").start(path, "--continue-from", first.directory) as second:
         second.wait_for_verdict("pass")
 
@@ -142,14 +143,14 @@ def test_damage_that_only_verify_has_waived_stays_waived_in_a_continuation(tmp_p
         "faults": [{"at": "0.2s", "action": "kill", "nodes": [0], "duration": "2.5s"}],
     }
     path, hooks_path, first = tmp_path / "run.toml", tmp_path / "hooks.toml", tmp_path / "first"
-    path.write_text(format_scenario(settings))
+    path.write_text(format_test_scenario(settings))
     hooks_path.write_text('[hooks]\nkill = "true"\nrestart = "false"\n')
     arguments = "run", path, "--host-config", hooks_path, "--output-directory"
     require_exit_code(3, *arguments, first)
     next(tmp_path.glob("store/*/f0")).write_bytes(bytes(FILE_SIZE))
     hooks_path.write_text('[hooks]\nkill = "true"\nrestart = "true"\n')
     require_exit_code(0, "verify", first, "--host-config", hooks_path)
-    path.write_text(format_scenario(settings | {"faults": []}))
+    path.write_text(format_test_scenario(settings | {"faults": []}))
     result = run_command(*arguments, tmp_path / "second", "--continue-from", first)
     assert result.returncode == 0, result.stdout
     require_exit_code(0, *arguments, tmp_path / "third", "--continue-from", tmp_path / "second")
@@ -181,7 +182,7 @@ def test_loss_after_a_verified_repair_is_not_waived(tmp_path, was_damaged, comma
     if command == "verify":
         assert run_command("verify", first.directory).returncode == 1
         return
-    (path := tmp_path / "second.toml").write_text(format_scenario(settings))
+    (path := tmp_path / "second.toml").write_text(format_test_scenario(settings))
     with create_run(tmp_path, "second").start(path, "--continue-from", first.directory) as second:
         assert second.process.wait() == 1
 
@@ -211,7 +212,7 @@ def test_waived_probe_block_stays_waived(tmp_path, block):
         "faults": [{"at": "0.5s", "action": "kill", "nodes": [0], "duration": "2s"}],
         "waivers": [{"kind": "corrupt_block", "action": "kill", "reason": "known"}],
     }
-    (path := tmp_path / "scenario.toml").write_text(format_scenario(settings))
+    (path := tmp_path / "scenario.toml").write_text(format_test_scenario(settings))
     arguments = "run", path, "--host-config", hooks_path, "--output-directory"
     result = run_command(*arguments, tmp_path / "first")
     assert (result.returncode, "waived: 1" in result.stdout) == (0, True), result.stdout

@@ -2,11 +2,12 @@
 
 import pytest
 
-from benchmarks.support.scenarios import format_scenario, merge_settings
+from benchmarks.support.scenarios import merge_settings
 from tests.end_to_end.test_release_cycle import create_posix_settings, create_run
 from tests.independent.campaigns.test_gate_decisions import ADAPTER, WAIVER
 from tests.support.command_line import run_stamphunt
 from tests.support.plugins import install_adapters
+from tests.support.unobserved import format_test_scenario
 
 pytestmark = pytest.mark.slow
 
@@ -39,7 +40,7 @@ def test_continuation_counts_only_its_own_findings(tmp_path):
     arguments = []
     for block in (1, 2):
         settings["target"]["corrupt_block"] = block
-        (path := tmp_path / f"{block}.toml").write_text(format_scenario(settings))
+        (path := tmp_path / f"{block}.toml").write_text(format_test_scenario(settings))
         directory = path.with_suffix("")
         run_stamphunt("run", path, "--output-directory", directory, *arguments, env=environment)
         arguments = ["--continue-from", directory]

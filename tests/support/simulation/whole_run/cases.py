@@ -1,5 +1,6 @@
 """The description of one simulated run: the store, its defect, the faults and the commands."""
 
+import math
 from typing import NamedTuple
 
 HEAL_WINDOW = 1.0
@@ -40,6 +41,7 @@ class StoreDefect(NamedTuple):
     count: int = 1
     hits_neighbor: bool = False
     is_reply_late: bool = False  # the reply arrives after the client's timeout
+    duration: float = math.inf  # of the damage, with `limit_damage_duration`
 
 
 class Site(NamedTuple):
@@ -78,6 +80,7 @@ class Case(NamedTuple):
     host_count: int = 2
     has_files: bool = True
     contract: dict = {}
+    limits: dict = {}  # the table [verdict]
     planned_faults: tuple[dict, ...] = ()
     has_fault_generator: bool = False
     timed_faults: tuple[TimedFault, ...] = ()
@@ -107,7 +110,6 @@ class Case(NamedTuple):
         ]
 
     def build_scenario(self):
-        """It has no [verdict] table, so every limit has its default."""
         scenario = {
             "seed": self.seed,
             "duration": self.load_seconds,
@@ -116,6 +118,7 @@ class Case(NamedTuple):
             "checker": {"shard_count": 2, "region_size": "64KiB", "checkpoint_interval": "1s"},
             "contract": {"metadata_cache_window": self.behavior.cache_seconds} | self.contract,
             "audit": {"interval": "0.4s"},
+            "verdict": self.limits,
             "workload": {
                 "client_count": self.host_count,
                 "host_count": self.host_count,

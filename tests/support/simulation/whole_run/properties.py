@@ -6,6 +6,14 @@ from typing import NamedTuple
 from stamphunt.judge.heal.reports import HEAL_ACCOUNTS
 from tests.support.simulation.whole_run.cases import GLOBAL_ACTIONS, SERVER_NAMES, SPARE_SERVER
 from tests.support.simulation.whole_run.pool import run_cases
+from tests.support.unobserved import (
+    CHECKER_OUTAGE,
+    LOST_CLIENT,
+    PLACEMENT_CHANGE,
+    STALL,
+    exceeds_only_unobserved_limit,
+    list_unobserved_reasons,
+)
 
 _FINAL_TIMEOUT_SECONDS = 20  # the default of audit.final_timeout
 _MIN_FAULTED_WRITE_COUNT = 5  # the relays learn of a fault a moment after it has begun
@@ -65,19 +73,47 @@ def find_violation(result):
 
 
 def _check_heal_rule(result):
-    accounts, case = select_heal_accounts(result.report), result.case
+    accounts = select_heal_accounts(result.report)
     if result.heals.errors:
         return f"6: {result.heals.errors[0]}"
     if any(item["violated"] for item in accounts.values()) and not result.damage_count:
         return "6: a correct store violated an obligation"
     if (check := result.follow_ups.get("check")) and select_heal_accounts(check) != accounts:
         return "6: check has other accounts than the run"
-    has_checker_fault = any(fault["role"] != "server" for fault in case.planned_faults)
-    if has_checker_fault or case.list_unplanned_faults() or result.heals.has_moved:
-        return ""
-    if reasons := [reason for item in accounts.values() for reason in item["unobserved"]]:
-        return f"6: an obligation is unobserved ({reasons[0]}) without a fault of the checker"
-    return "6: the heal rule missed a breach" if result.heals.list_missed_breaches() else ""
+    reasons, explained_reasons = list_unobserved_reasons(accounts), list_explained_reasons(result)
+    if unexplained := sorted(reasons - explained_reasons):
+        return (
+            f"6: an obligation is unobserved ({unexplained[0]}), and no fault or move explains it"
+        )
+    if missed := [item for item in result.heals.breaches if item.address not in result.reported]:
+        if not _has_checker_fault(result.case):
+            return f"6: {missed[0]} got no finding without a fault of the checker"
+        if not (reasons or result.report.finding_count):
+            return f"6: {missed[0]} is neither a finding nor unobserved"
+    return ""
+
+
+def _has_checker_fault(case):
+    has_planned_fault = any(fault["role"] != "server" for fault in case.planned_faults)
+    return has_planned_fault or any(item.action != "stall" for item in case.list_unplanned_faults())
+
+
+def list_explained_reasons(result):
+    """Return the reasons for which the faults and moves of a run may leave a heal unobserved."""
+    case, reasons = result.case, set()
+    if _has_checker_fault(case):
+        reasons |= CHECKER_OUTAGE | LOST_CLIENT | PLACEMENT_CHANGE | STALL
+    if any(item.action == "stall" for item in case.list_unplanned_faults()):
+        reasons |= STALL
+    if result.heals.has_moved:
+        reasons |= PLACEMENT_CHANGE
+    return reasons
+
+
+def is_passed_or_unobserved(result):
+    """Return whether the verdict is that of a correct store, under the faults of this run."""
+    verdict, reasons = result.report.to_verdict(), list_explained_reasons(result)
+    return result.report.outcome == "pass" or exceeds_only_unobserved_limit(verdict, reasons)
 
 
 def select_heal_accounts(report):
@@ -89,7 +125,7 @@ def _check_correct_store(result):
         return "1: undamaged data got a finding" if result.false_findings else ""
     if any(item.finding_count for item in (result.report, *result.follow_ups.values())):
         return "1: a correct store got a finding"
-    if result.report.outcome != "pass" and not (result.is_read_only or _exceeds_limit(result)):
+    if not (is_passed_or_unobserved(result) or result.is_read_only or _exceeds_limit(result)):
         return "1: a correct store did not pass"
     return ""
 
@@ -97,7 +133,6 @@ def _check_correct_store(result):
 def _exceeds_limit(result, reason=None):
     """Return whether the faults exceed the limit that `reason` (default: the first) names."""
     case = result.case
-    stall_seconds = sum(fault.seconds for _, fault in result.injections if fault.action == "stall")
     outage_seconds = sum(fault.seconds for _, fault in result.injections if _blocks_audit(fault))
     # It may miss the time of a fault, or lose its count of the writes during one.
     has_lost_coordinator = any(fault["role"] == "coordinator" for fault in case.planned_faults)
@@ -106,7 +141,6 @@ def _exceeds_limit(result, reason=None):
         "min_fault_fraction": has_lost_coordinator,
         _UNREAD_COPIES_PATTERN: outage_seconds >= _FINAL_TIMEOUT_SECONDS,
         "min_load_fraction": case.list_lost_hosts() and outage_seconds > case.load_seconds / 2,
-        "max_stall_fraction": stall_seconds > case.load_seconds / 2,
         "a client host lost its last outcomes|client_host_lost": case.list_lost_hosts(),
         "the faults had no effect": has_lost_coordinator
         or result.faulted_write_count < _MIN_FAULTED_WRITE_COUNT,

@@ -55,6 +55,10 @@ class CommandReport(NamedTuple):
     is_complete: bool = False
     obligations: dict = {}
 
+    def to_verdict(self):
+        """Return the fields under their names in verdict.json."""
+        return self._asdict() | {"verdict": self.outcome}
+
 
 class SimulationResult(NamedTuple):
     case: Case
@@ -75,6 +79,7 @@ class SimulationResult(NamedTuple):
     fault_log_errors: list[str] = []
     max_end_error: float = 0.0  # see `FaultLogChecker`
     heals: HealComparison = HealComparison()
+    reported: frozenset = frozenset()  # the addresses of the findings of the first run
 
 
 class SimulatedRun:
@@ -152,6 +157,7 @@ class SimulatedRun:
             errors,
             self._fault_log.max_end_error,
             heals,
+            frozenset(item["address"] for item in _read_findings(self._output)),
         )
 
     def _run_and_resume(self):
@@ -199,11 +205,9 @@ class SimulatedRun:
         )
 
     def _list_false_findings(self):
-        paths = self._directory.rglob("findings.jsonl")
-        findings = (json.loads(line) for path in paths for line in path.read_text().splitlines())
         return [
             f"{item['kind']} in {item['file']}, block {item['block']}: {item['summary']}"
-            for item in findings
+            for item in _read_findings(self._directory)
             if not self._truth.is_damaged(item["file"], item["block"])
         ]
 
@@ -276,6 +280,11 @@ class SimulatedRun:
         """The verdict can depend only on what has happened so far."""
         self._breaches = self._truth.list_breaches(self._store.groups.values())
         self._exposures = self._truth.list_exposures(self._store.groups.values())
+
+
+def _read_findings(directory):
+    paths = directory.rglob("findings.jsonl")
+    return [json.loads(line) for path in paths for line in path.read_text().splitlines()]
 
 
 def _install_adapters():

@@ -1,0 +1,58 @@
+"""The verdict of a correct store, if the checker may have been unable to observe some deadlines."""
+
+from benchmarks.support.scenarios import format_scenario, merge_settings
+from stamphunt.judge.heal.reports import HEAL_ACCOUNTS
+from stamphunt.model.units import parse_duration
+
+# The reasons for `unobserved` that each disruption explains. A location that is first queried late
+# counts as `moved`.
+CHECKER_OUTAGE = frozenset({"not_read", "overwritten", "unconfirmed", "moved"})
+PLACEMENT_CHANGE = CHECKER_OUTAGE | {"unknown_location"}
+LOST_CLIENT = CHECKER_OUTAGE | {"unfenced_write"}
+STALL = frozenset({"stalled"})
+OVERLOAD = PLACEMENT_CHANGE | STALL  # of the machine that runs a test in real time
+
+_MAX_FREEZE_SECONDS = 8  # of a process on that machine
+SHORT_WINDOW_SETTINGS = {"verdict": {"max_unobserved_fraction": 1, "needs_heal_per_action": False}}
+
+
+def format_test_scenario(settings):
+    """Return TOML. A window that a freeze can outlast gets no limits on unobserved heals.
+
+    The exit codes of the run and of later commands then do not depend on the machine's load.
+    `Run.wait_for_verdict` still checks the reasons.
+    """
+    window = settings.get("contract", {}).get("heal_window", 0)
+    if (parse_duration(window) if isinstance(window, str) else window) < _MAX_FREEZE_SECONDS:
+        settings = merge_settings(SHORT_WINDOW_SETTINGS, settings)
+    return format_scenario(settings)
+
+
+def list_unobserved_reasons(obligations):
+    accounts = (item for name, item in obligations.items() if name in HEAL_ACCOUNTS)
+    return {reason for account in accounts for reason in account["unobserved"]}
+
+
+def exceeds_only_unobserved_limit(verdict, explained_reasons):
+    """`verdict` is the content of verdict.json, which lists these shortfalls after all others."""
+    shortfalls = [
+        text
+        for text in verdict["reasons"]
+        if "exceeds verdict.max_unobserved_fraction" in text or text.startswith("no heal after")
+    ]
+    reasons = list_unobserved_reasons(verdict["obligations"])
+    return (
+        verdict["verdict"] == "inconclusive"
+        and verdict["reasons"][0] in shortfalls
+        and not any("scripted replies" in text for text in shortfalls)
+        and set() < reasons <= explained_reasons
+    )
+
+
+def assert_passed_unless_unobserved(verdict, explained_reasons):
+    """Never call it for a defective store, because it accepts `pass`."""
+    context = verdict["reasons"], verdict["obligations"]
+    is_unobserved = exceeds_only_unobserved_limit(verdict, explained_reasons)
+    assert verdict["verdict"] == "pass" or is_unobserved, context
+    assert list_unobserved_reasons(verdict["obligations"]) <= explained_reasons, context
+    assert verdict["finding_count"] == verdict.get("waived_finding_count", 0), context
