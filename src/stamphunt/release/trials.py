@@ -43,8 +43,13 @@ _PENDING_CAUSES = (
     "answers their reads with errors",
     "are being written",
 )
-_NO_LIMITS = VerdictSettings(
-    **{key: float(key.startswith("max_")) for key in VerdictSettings.__struct_fields__}
+_NO_LIMITS = structs.replace(
+    VerdictSettings(needs_heal_per_action=False),
+    **{
+        key: float(key.startswith("max_"))
+        for key in VerdictSettings.__struct_fields__
+        if key.endswith("_fraction")
+    },
 )
 
 
