@@ -33,8 +33,10 @@ the kept bytes has no offset, and could lie beyond the end of the file, where an
 **Cost.** 32 bytes per damaged block and stage in the coordinator, if a fault may have caused it, and two more values in etcd per
 audit. A verification no longer reads the journal's findings. The manifest holds 4 million entries.
 
-**Left.** An extent that lacks copies is reported once per run, so its entry stays until the next verification, even if a later
-fault repaired it. A verification after an incomplete audit is the first audit, and the faults explain whatever it finds.
+An extent that lacks copies was reported once per run. At first the manifest kept such a row from any stage, and so missed a
+repair by a later fault. Each stage that finds the extent short now reports it again.
+
+**Left.** A verification after an incomplete audit is the first audit, and the faults explain whatever it finds.
 
 **Replaced tests.**
 

@@ -77,8 +77,9 @@ def test_only_the_same_damage_inherits_an_action(changes, expected):
         ([(LAST, create_finding()), (LAST, create_finding(kind=FindingKind.LATE_HEAL))], {}),
         ([(LOAD, create_finding()), (FINAL, create_finding())], {}),
         ([(AuditStage.EARLIER_VERIFICATION, create_finding(kind="missing_replica"))], {}),
+        ([(FINAL, create_finding(kind="missing_replica"))], {}),
     ],
-    ids=["other_cause", "earlier_run", "read", "reply", "healed", "repaired", "imported"],
+    ids=["other_cause", "earlier_run", "read", "reply", "healed", "repaired", "imported", "copied"],
 )
 def test_only_remaining_damage_of_the_action_is_inherited(reports, changes):
     assert check_kill(build_manifest(reports, **changes), create_finding()) is False

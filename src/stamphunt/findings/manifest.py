@@ -142,12 +142,9 @@ class ManifestBuilder:
         )
         indexes = entries[:, _FACTS_INDEX]
         stages = np.array([item.stage for item in observations], np.int64)[indexes]
-        # The last comparison repeats neither the read-back nor the probe file's audit, and an
-        # extent that lacks copies is reported only once.
-        is_single = np.array(
-            [o.damage.is_reply or o.kind == FindingKind.MISSING_REPLICA for o in observations], bool
-        )[indexes]
-        is_current = (stages >= stage) | is_single | self._select_probe_file(entries)
+        is_reply = np.array([item.damage.is_reply for item in observations], np.bool_)[indexes]
+        # The last comparison repeats neither the read-back nor the probe file's audit.
+        is_current = (stages >= stage) | is_reply | self._select_probe_file(entries)
 
         facts = [item.damage for item in observations] + previous.facts
         earlier = previous.get_entries().copy()
@@ -180,8 +177,8 @@ class ManifestBuilder:
     def _create_observation(self, facts: FindingFacts) -> _Observation | None:
         """Return None for a row that cannot affect the manifest."""
         is_heal = facts.kind == FindingKind.LATE_HEAL
-        is_single = facts.script or facts.kind == FindingKind.MISSING_REPLICA or is_heal
-        first_stage = AuditStage.LOAD if is_single else AuditStage.FINAL_AUDIT
+        # A script's wrong copy is reported only once.
+        first_stage = AuditStage.LOAD if facts.script else AuditStage.FINAL_AUDIT
         is_own = facts.continuation_index == self._continuation_index
         if not is_own or facts.source == "read" or facts.audit_stage < first_stage:
             return None

@@ -8,6 +8,7 @@ from stamphunt.audit.locator import Locator
 from stamphunt.audit.scheduler.acknowledged import AcknowledgedBlock, find_acknowledged_blocks
 from stamphunt.audit.scope import Geometry, Ranges, Scope
 from stamphunt.audit.worker.judges import Judges
+from stamphunt.findings.table import AuditStage
 from stamphunt.judge.heal.violations import ReplicaViolation
 from stamphunt.model.findings import Finding, FindingKind
 from stamphunt.model.layout import split_address
@@ -21,10 +22,18 @@ class MissingCopyReporter:
         self._locator = locator
         self._reporter = reporter
         self._findings: dict[int, Finding] = {}  # by extent, until its late heal
+        self._stages: dict[int, AuditStage] = {}  # of their last reports
 
     async def report_shortages(self, violations: list[ReplicaViolation]) -> None:
-        """A finding names its extent's first acknowledged block, so repetitions are equal."""
+        """A finding names its extent's first acknowledged block, so repetitions are equal.
+
+        Each stage reports it again, because the manifest has only what the last one found.
+        """
         by_extent = {item.found.extent: item for item in violations}
+        stage = self._reporter.get_audit_stage()
+        repeated = [key for key in by_extent if self._stages.get(key, stage) != stage]
+        await self._reporter.report_findings([self._findings[key] for key in repeated])
+        self._stages |= dict.fromkeys(self._findings.keys() & repeated, stage)
         if not (extents := sorted(by_extent.keys() - self._findings.keys())):
             return
         layout, geometry = self._spec.layout, await self._locator.get_geometry()
@@ -40,6 +49,7 @@ class MissingCopyReporter:
             findings[extent] = self._create_finding(geometry, violation, block)
         await self._reporter.report_under_replication(list(findings.values()))
         self._findings |= findings
+        self._stages |= dict.fromkeys(findings, stage)
 
     async def report_late_heals(self, seconds_by_extent: dict[int, float]) -> None:
         findings = [
@@ -55,6 +65,7 @@ class MissingCopyReporter:
         await self._reporter.report_findings(findings)
         for extent in seconds_by_extent:
             self._findings.pop(extent, None)
+            self._stages.pop(extent, None)
 
     def _create_finding(
         self, geometry: Geometry, violation: ReplicaViolation, block: AcknowledgedBlock

@@ -22,6 +22,7 @@ from stamphunt.findings.classification import (
 )
 from stamphunt.findings.collector import FindingCollector
 from stamphunt.findings.requests import create_request
+from stamphunt.findings.table import AuditStage
 from stamphunt.findings.violations import summarize_file_defect
 from stamphunt.findings.waivers import WaiverState
 from stamphunt.judge.ordering.proof import compute_order_proof
@@ -94,6 +95,9 @@ class Reporter:
 
     def get_finding_count(self) -> int:
         return self._collector.ledger.count
+
+    def get_audit_stage(self) -> AuditStage:
+        return self._collector.audit_stage
 
     def has_unwaived_findings(self) -> bool:
         """Return whether the verdict is `fail`, whatever else is found."""
