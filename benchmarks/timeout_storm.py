@@ -6,7 +6,8 @@ With a directory, the log is shard 0 of that saved run.
 
 The judge and the heal rule get one batch per 0.1 s of the hosts' time, and a status query after it.
 They write a checkpoint every 30 s.
-The lag is computed from CPU time: it is that of a judge with a core of its own.
+The lag is computed from CPU time: it is that of a judge with a core of its own. The thread that
+compresses and saves a checkpoint has another core, so its time is reported separately.
 """
 
 import argparse
@@ -110,8 +111,8 @@ def split_log(log):
 
 
 async def measure_judge(judge):
-    ordered = judge.ordered
-    checkpoint_durations = []
+    ordered, snapshots = judge.ordered, judge.shard_judge.snapshots
+    capture_durations, save_durations = [], []
     finished_at, durations, status_seconds, lags = 0.0, [], 0.0, []
     for length, arrival in zip(*split_log(judge.log), strict=True):
         started_at = time.process_time()
@@ -120,11 +121,16 @@ async def measure_judge(judge):
         ordered.get_ordering_status()
         ordered.get_unsettled_writers()
         status_seconds += time.process_time() - applied_at
-        if arrival // CHECKPOINT_SECONDS > len(checkpoint_durations):
-            captured_at = time.process_time()
-            judge.shard_judge.snapshots.capture_state(ordered, judge.shard_judge.heal)
-            checkpoint_durations.append(round(time.process_time() - captured_at, 3))
         durations.append(time.process_time() - started_at)
+        if arrival // CHECKPOINT_SECONDS > len(capture_durations):
+            started_at = time.process_time()
+            state = snapshots.capture_state(ordered, judge.shard_judge.heal)
+            captured_at = time.process_time()
+            snapshots.save_state(state)
+            del state
+            capture_durations.append(round(captured_at - started_at, 3))
+            save_durations.append(round(time.process_time() - captured_at, 3))
+            durations[-1] += capture_durations[-1]
         finished_at = max(finished_at, arrival) + durations[-1]
         lags.append(finished_at - arrival)
     return {
@@ -132,7 +138,8 @@ async def measure_judge(judge):
         "violations": len(judge.violations),
         "cpu_seconds": round(sum(durations), 2),
         "status_cpu_seconds": round(status_seconds, 2),
-        "checkpoint_cpu_seconds": checkpoint_durations,
+        "capture_cpu_seconds": capture_durations,
+        "save_cpu_seconds": save_durations,
         "lag_p99_seconds": round(float(np.percentile(lags, 99)), 3),
     }
 

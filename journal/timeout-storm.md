@@ -13,6 +13,7 @@ Each figure is one run on that busy machine. Repeats of one version differed by 
 |---|---|---|---|
 | Counters for the stage's status | Generated log, without heal rule and checkpoints | 55.1 CPU-s, lag p99 2.4 s | 6.7 CPU-s, lag p99 0.04 s |
 | A sample of the unacknowledged writes in the heal rule | Generated log, at the end of the storm | 109,264 open obligations; report 16 ms, checkpoint 66 ms, garbage collection 103 ms | 9,696; 2, 17 and 7 ms |
+| Checkpoints are compressed and written on a thread, their active blocks are found by a scan of the cache, and the heap is copied once | Generated log; the third checkpoint, with a heap of 229 MiB | 1.72 s on the event loop, lag p99 1.02 s | 0.68 to 0.73 s, lag p99 0.22 to 0.26 s; three runs |
 | `clock-N` | Not measured | A judge's longest step delayed every exchange | A judge cannot delay one |
 
 **The stage.** An abandoned read keeps its row for 30 minutes. Each status query scanned that table twice with NumPy, 9 ms each time, and
@@ -23,6 +24,19 @@ A faster scan would still have followed the backlog. A second table for reads wo
 **The heal rule** took over 70% of the recorded log's replay. It sampled acknowledged writes, but opened an obligation for every unknown one,
 far more than an observer can read.
 
+**Checkpoints.** The three changes ran only together. One profile of the third checkpoint before them, and one after, divide the gain:
+
+| CPU seconds on the event loop | Before | After |
+|---|---|---|
+| Compression | 0.63 | 0.04, of the heal rule's state |
+| Copies and encoding | 0.47 | 0.28 |
+| Finding the active blocks | 0.16, by a walk of the heap | 0.02 |
+| `check_invariants` | 0.32 | 0.33 |
+
+The encoding is the capture's only copy of the heap, and stays on the event loop because it holds the interpreter lock. The thread takes
+0.7 to 0.8 CPU-s, and delayed another thread by at most 21 ms. The files' formats are unchanged. Checking the invariants on the thread was
+rejected: the flush of the dirty blocks would walk unchecked pointers, and would erase the dirty list that the check verifies.
+
 **The clock.** A thread in the judge would share its interpreter lock with kernels and garbage collections, and the journal's process
 is busiest at the same times. A forked process costs two ports. It also lets hosts go on journaling while all judges are paused, which made
 `test_deadline_of_a_write_is_enforced_while_no_judge_has_its_shard[judge_outage]` pass. A test that kills only judges no longer causes a failover:
@@ -31,13 +45,11 @@ is busiest at the same times. A forked process costs two ports. It also lets hos
 ## Wrong guesses
 
 - A hot block with 28,000 unknown versions looked quadratic in the judge. The judge took under 2 s for the whole log.
-- Passing the heap to the manifest's encoder as a memoryview, to save two copies, gained nothing measurable, and was reverted.
+- Passing the heap to the manifest's encoder as a memoryview seemed to gain nothing. The gain was below the noise of the whole benchmark, and a profile shows it.
 
 ## Still open
 
-- **The goal of a lag p99 under 0.5 s is not met with checkpoints: it is 0.9 to 1.1 s.** A checkpoint copies, checks and compresses every open
-  operation on the event loop, which took 0.3, 1.0 and 1.7 s as the storm went on. About two thirds of that, the encoding and compression, could run on
-  a thread once `Judge.write_checkpoint` is split into a capture and a write.
+- A checkpoint's capture still follows the number of open operations, so the largest lag is 0.7 s. A longer storm makes it larger.
 - One observation of thousands of blocks is one step of the heal rule: up to 1.6 s in the recorded log.
 - Each release still passes over the events that end abandoned reads, which wait for 30 s: about 1 ms per batch at 150,000 events.
   `list_unreported_writes` scans the table while a host is silent, in 6 ms instead of 22.

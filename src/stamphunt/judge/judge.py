@@ -224,6 +224,10 @@ class Judge(FailureGuard):
 
     def write_checkpoint(self) -> list[Path]:
         """Return immutable files that stay valid until the next call. The last is the manifest."""
+        return self.capture_checkpoint().write_manifest()
+
+    def capture_checkpoint(self) -> checkpoint.CapturedCheckpoint:
+        """The part of `write_checkpoint` during which the judge must not change."""
         self.check_invariants()
         progress = checkpoint.Progress(
             layout=self.layout,
@@ -235,7 +239,7 @@ class Judge(FailureGuard):
             mixed_bytes=self._classifier.mixed_bytes,
             mixed_reads=list(self._classifier.mixed_reads.values()),
         )
-        return checkpoint.write_checkpoint(self._state, progress)
+        return checkpoint.capture_checkpoint(self._state, progress)
 
     def _apply_batch(self, records: RecordArray, positions: Int64Array, events: list[Event]) -> int:
         """Apply a prefix of `records`, and return its length."""

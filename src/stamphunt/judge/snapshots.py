@@ -12,12 +12,15 @@ from concurrent.futures import Executor
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
+import zstandard
+
 from stamphunt.judge.content_store import ContentStore
 from stamphunt.judge.heal.consumer import HealConsumer
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.ordering.ordered_judge import OrderedJudge
 from stamphunt.judge.ordering.stage import OrderingStage
 from stamphunt.judge.protocol import JudgeUnavailableError, RuleSnapshot, StoredFile
+from stamphunt.judge.rule.checkpoint import CapturedCheckpoint
 from stamphunt.model.layout import Layout
 from stamphunt.model.scenario import Consistency
 
@@ -51,14 +54,15 @@ def restore_judge(
 def restore_stage(layout: Layout, snapshot: RuleSnapshot, store: ContentStore) -> OrderingStage:
     if snapshot.ordering_file is None:
         return OrderingStage(layout, snapshot.log_position)
-    return OrderingStage.decode_checkpoint(layout, store.read_bytes(snapshot.ordering_file))
+    data = zstandard.decompress(store.read_bytes(snapshot.ordering_file))
+    return OrderingStage.decode_checkpoint(layout, data)
 
 
 class CapturedState(NamedTuple):
     log_position: int
     watermark: int
-    judge_paths: list[Path]
-    ordering_data: bytes
+    judge: CapturedCheckpoint
+    ordering_data: bytes  # not compressed yet
     heal_data: bytes
 
 
@@ -104,18 +108,19 @@ class SnapshotStore:
 
     def capture_state(self, ordered: OrderedJudge, heal: HealConsumer) -> CapturedState:
         """The result is valid until the judge's next checkpoint."""
-        stage, paths = ordered.stage, ordered.judge.write_checkpoint()
+        stage, judge = ordered.stage, ordered.judge.capture_checkpoint()
         data = stage.encode_checkpoint(), heal.encode_checkpoint()
-        return CapturedState(stage.log_position, stage.watermark, paths, *data)
+        return CapturedState(stage.log_position, stage.watermark, judge, *data)
 
     def save_state(self, state: CapturedState) -> RuleSnapshot:
-        """Put the files into the store. It blocks, so call it on a thread."""
+        """Compress `state` into files of the store. It blocks, so call it on a thread."""
         files = [
             (path.name, self._judge_files.get(path.name) or self.store.add_link(path))
-            for path in state.judge_paths
+            for path in state.judge.write_manifest()
         ]
         self._judge_files = dict(files)
-        data_files = map(self.store.add_bytes, (state.ordering_data, state.heal_data))
+        ordering_data = zstandard.compress(state.ordering_data, 1)
+        data_files = map(self.store.add_bytes, (ordering_data, state.heal_data))
         return RuleSnapshot(state.log_position, state.watermark, files, *data_files)
 
     def retain_snapshot(self, snapshot: RuleSnapshot) -> None:

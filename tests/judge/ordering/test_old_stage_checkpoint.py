@@ -1,6 +1,5 @@
 """Checkpoints and baselines from before the stage counted the outcomes in the log."""
 
-import zstandard
 from msgspec import msgpack, structs
 
 from stamphunt.coordinator.accounting import count_journaled_outcomes
@@ -44,9 +43,9 @@ async def test_totals_include_the_outcomes_before_an_old_checkpoint(tmp_path, mo
     judge = LogJudge(records, tmp_path)
     await judge.apply_records(record_count)
     assert judge.ordered.counts.reads_judged == 2
-    saved = msgpack.decode(zstandard.decompress(judge.ordered.stage.encode_checkpoint()))
+    saved = msgpack.decode(judge.ordered.stage.encode_checkpoint())
     saved["totals"] = saved["totals"][: TOTALS_DTYPE.fields["acknowledged_count"][1]]
-    data = zstandard.compress(msgpack.encode(saved))
+    data = msgpack.encode(saved)
     monkeypatch.setattr(judge.ordered.stage, "encode_checkpoint", lambda: data)
     judge.restore_checkpoint()
     await judge.apply_records()

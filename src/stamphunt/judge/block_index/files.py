@@ -51,6 +51,19 @@ def verify_contents(path: Path, contents: memoryview) -> None:
         raise CorruptFileError(f"{path} does not match its length={length} and checksum")
 
 
+def create_file(path: Path, parts: Sequence[memoryview], should_sync: bool = False) -> None:
+    checksum = xxhash.xxh3_64()
+    for part in parts:
+        checksum.update(part)
+    length = sum(part.nbytes for part in parts)
+    with path.open("xb") as stream:
+        stream.write(_HEADER.pack(_MAGIC, FORMAT_VERSION, length, checksum.intdigest()))
+        stream.writelines(parts)
+        if should_sync:
+            stream.flush()
+            os.fdatasync(stream.fileno())
+
+
 class IndexDirectory:
     """Creates files in `directory`, and deletes those that the last checkpoint does not need."""
 
@@ -62,22 +75,16 @@ class IndexDirectory:
         if directory is not None:
             directory.mkdir(parents=True, exist_ok=True)
 
+    def create_path(self, suffix: str) -> Path:
+        """Return an unused name for `create_file`."""
+        if self.directory is None:
+            raise ValueError("cannot write a file with directory=None")
+        return self.directory / f"{uuid.uuid4().hex}.{suffix}"
+
     def write_file(
         self, suffix: str, parts: Sequence[memoryview], should_sync: bool = False
     ) -> Path:
-        if self.directory is None:
-            raise ValueError("cannot write a file with directory=None")
-        checksum = xxhash.xxh3_64()
-        for part in parts:
-            checksum.update(part)
-        length = sum(part.nbytes for part in parts)
-        path = self.directory / f"{uuid.uuid4().hex}.{suffix}"
-        with path.open("xb") as stream:
-            stream.write(_HEADER.pack(_MAGIC, FORMAT_VERSION, length, checksum.intdigest()))
-            stream.writelines(parts)
-            if should_sync:
-                stream.flush()
-                os.fdatasync(stream.fileno())
+        create_file(path := self.create_path(suffix), parts, should_sync)
         return path
 
     def release_file(self, path: Path, mapping: object = None) -> None:

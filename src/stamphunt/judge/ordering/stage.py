@@ -4,7 +4,6 @@ Its results do not depend on how the log is divided into chunks, or on checkpoin
 """
 
 import numpy as np
-import zstandard
 from msgspec import Struct, msgpack
 
 from stamphunt.judge.ordering import hash_table, ingestion, operations, sorting, stage_state
@@ -67,7 +66,7 @@ class OrderingStage:
 
     @classmethod
     def decode_checkpoint(cls, layout: Layout, data: bytes) -> "OrderingStage":
-        saved = msgpack.decode(zstandard.decompress(data), type=_StageCheckpoint)
+        saved = msgpack.decode(data, type=_StageCheckpoint)
         writers = decode_rows(saved.writers, stage_state.WRITER_DTYPE)
         rows = decode_rows(saved.operations, stage_state.OPERATION_DTYPE)
         totals = saved.totals.ljust(stage_state.TOTALS_DTYPE.itemsize, b"\0")
@@ -107,7 +106,7 @@ class OrderingStage:
             corrections=arrays.late[: self._get_total("late_count")].tobytes(),
             blind_interval_histogram=arrays.blind_interval_histogram.tolist(),
         )
-        return zstandard.compress(msgpack.encode(saved), 1)
+        return msgpack.encode(saved)
 
     @property
     def late_outcomes(self) -> RecordArray:

@@ -2,12 +2,19 @@
 
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 import zstandard
 
-from stamphunt.judge.block_index.files import CorruptFileError, get_body, map_file, verify_contents
+from stamphunt.judge.block_index.files import (
+    CorruptFileError,
+    create_file,
+    get_body,
+    map_file,
+    verify_contents,
+)
 from stamphunt.judge.block_index.segment import select_segment_paths
 from stamphunt.judge.results import MixedRead
 from stamphunt.judge.rule import cache
@@ -32,13 +39,25 @@ class Progress(msgspec.Struct, kw_only=True):
 
 class _RuleManifest(msgspec.Struct, kw_only=True):
     progress: Progress
-    heap: bytes
-    active_slots: bytes
+    heap: memoryview
+    active_slots: memoryview
     extents: list[tuple[bytes, bytes]]  # starts and ends: prefill begun, prefill acknowledged
     runs: list[list[list[str]]]  # segment names by index and run: blocks, outcomes
 
 
-def write_checkpoint(state: JudgeState, progress: Progress) -> list[Path]:
+class CapturedCheckpoint(NamedTuple):
+    """It shares no memory with the judge, so another thread may write it."""
+
+    paths: list[Path]  # the last one is the manifest, which does not exist yet
+    manifest: bytes
+
+    def write_manifest(self) -> list[Path]:
+        """Complete the checkpoint, and return its files. The compression releases the GIL."""
+        create_file(self.paths[-1], [memoryview(zstandard.compress(self.manifest, level=1))])
+        return self.paths
+
+
+def capture_checkpoint(state: JudgeState, progress: Progress) -> CapturedCheckpoint:
     state.flush_blocks()
     state.flush_tombstones()
     state.outcomes.flush()
@@ -46,19 +65,18 @@ def write_checkpoint(state: JudgeState, progress: Progress) -> list[Path]:
     runs = [state.blocks.save_runs(), state.outcomes.index.save_runs()]
     manifest = _RuleManifest(
         progress=progress,
-        heap=state.heap[: state.heap[h.TOP]].tobytes(),
-        active_slots=state.get_active_slots().tobytes(),
+        heap=state.heap[: state.heap[h.TOP]].data,
+        active_slots=state.scan_active_slots().ravel().data,
         extents=[
             (extents.starts.tobytes(), extents.ends.tobytes())
             for extents in (state.prefill_begun, state.prefill_acknowledged)
         ],
         runs=[[[path.name for path in run] for run in index] for index in runs],
     )
-    body = zstandard.compress(msgspec.msgpack.encode(manifest), level=1)
     paths = [path for index in runs for run in index for path in run]
-    paths.append(state.files.write_file("manifest", [memoryview(body)]))
+    paths.append(state.files.create_path("manifest"))
     state.files.set_checkpoint(paths)
-    return paths
+    return CapturedCheckpoint(paths, msgspec.msgpack.encode(manifest))
 
 
 def read_checkpoint(state: JudgeState, paths: Sequence[Path], only_address: int | None) -> Progress:
@@ -90,5 +108,5 @@ def read_checkpoint(state: JudgeState, paths: Sequence[Path], only_address: int 
     return manifest.progress
 
 
-def _decode_words(data: bytes) -> Int64Array:
+def _decode_words(data: bytes | memoryview) -> Int64Array:
     return np.frombuffer(data, np.int64).copy()

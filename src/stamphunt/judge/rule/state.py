@@ -153,10 +153,13 @@ class JudgeState:
         active: Int64Array = self.slots[rows[np.diff(rows, prepend=0) > 0]]
         if np.count_nonzero(active[:, cache.SLOT_FLAGS] & cache.ACTIVE) < self.heap[h.BLOCK_COUNT]:
             # A block with neither a version nor a read is found only by a scan of the cache.
-            active = self.slots[1:][
-                np.flatnonzero(self.slots[1:, cache.SLOT_FLAGS] & cache.IN_HEAP)
-            ]
+            return self.scan_active_slots()
         return active
+
+    def scan_active_slots(self) -> Int64Array:
+        """Like `get_active_slots`, in a time that follows the cache's size and not the heap's."""
+        slots = self.slots[1:]
+        return slots.take(np.flatnonzero(slots[:, cache.SLOT_FLAGS] & cache.IN_HEAP), axis=0)
 
     def restore_memory(self, heap: Int64Array, active_slots: Int64Array) -> None:
         self.heap = heap
