@@ -14,9 +14,9 @@ refused with exit code 2. Inode numbers do not count on NFS, SMB and other types
 because equal disks give equal numbers. Writing a marker into a replica directory was rejected: the checker
 must not change a server's storage. Cost: one call per route and server.
 
-**Open.** An NFS or SMB mount of the store through an address that no client uses looks like one server's
+**Assumed.** An NFS or SMB mount of the store through an address that no client uses looks like one server's
 export, and is accepted. So is a FUSE mount without a source name or a subtype.
-`test_unnamed_mounts_and_mounts_through_other_addresses_are_refused` is expected to fail.
+That is a [stated requirement](assumed-environment.md).
 
 **What failed.** A fix counted an equal inode number and change time as a match, and all unnamed FUSE mounts as one
 source. An independent tester (a model) showed that it refused a correct store whose servers' disks are read through
