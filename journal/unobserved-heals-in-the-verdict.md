@@ -29,7 +29,8 @@ with 57 to 74 s of stalls, observed none of their heals. The earlier limit on st
 
 An overloaded machine is a fault of the checker that no test controls. `Run.wait_for_verdict("pass")` therefore also accepts
 `inconclusive`, if unobserved heals are its only reason, and overload explains each of them (`tests/support/unobserved.py`). It refuses
-`limit`, `checker_error`, `history_lost`, `not_due`, `unfenced_write` and `fault_on_other_server`, also within the limit.
+`limit`, `checker_error` and `history_lost`, also within the limit. Simulated tests with a fault of the checker, a stall or a move use
+`assert_passed`, which accepts only the reasons of what the case contains.
 
 Many tests have windows of 1 to 4 s, and need exit code 0 from later commands. Below 8 s, `format_test_scenario` lifts the two limits,
 and the same check of the reasons applies. The simulation has the default limits or stricter ones, and requires `pass` unless a case has a

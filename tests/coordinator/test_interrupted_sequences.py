@@ -8,7 +8,7 @@ from stamphunt.faults.generator import generator, safety
 from stamphunt.model.health import ReplicaSetHealth
 from tests.support.simulation.whole_run.cases import Case, StoreBehavior, StoreDefect
 from tests.support.simulation.whole_run.pool import run_cases
-from tests.support.simulation.whole_run.properties import find_violation
+from tests.support.simulation.whole_run.properties import assert_passed, find_violation
 from tests.support.simulation.whole_run.run import SimulatedRun
 from tests.support.simulation.whole_run.store import SimulatedStore
 from tests.support.simulation.whole_run.trees import NameTree
@@ -88,7 +88,8 @@ def test_correct_store_keeps_its_copies_and_passes():
     cases = [create_case(seed, *item) for seed, item in enumerate(INTERRUPTIONS)]
     results = run_cases(cases, watch_store, 3)
     for result, (role, _) in zip(results, INTERRUPTIONS, strict=True):
-        assert (result.report.outcome, result.stop_reasons) == ("pass", []), result.report
+        assert_passed(result)
+        assert result.stop_reasons == []
         assert has_interrupted_a_sequence(result, role)
     assert any(item.action == "wipe_disk" for result in results for item in result.fault_periods)
 

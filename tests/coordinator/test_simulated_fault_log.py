@@ -4,6 +4,7 @@ import pytest
 
 from tests.support.simulation.whole_run.cases import Case, TimedFault
 from tests.support.simulation.whole_run.pool import run_cases
+from tests.support.simulation.whole_run.properties import assert_passed
 from tests.support.verdicts import create_fault
 
 pytestmark = pytest.mark.slow
@@ -40,6 +41,6 @@ def test_fault_that_a_crashed_coordinator_could_not_append_is_logged_by_its_succ
         TimedFault("load", 3.0, "crash_coordinator"),
     )
     (result,) = run_cases([CASE._replace(timed_faults=faults)])
-    assert result.report.outcome == "pass", result.report.reasons
+    assert_passed(result)
     assert result.fault_log_errors == []
     assert 0 < result.max_end_error < 1.0

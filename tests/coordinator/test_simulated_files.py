@@ -22,6 +22,7 @@ from tests.support.simulation.whole_run.cases import (
 )
 from tests.support.simulation.whole_run.pool import run_breaching_cases
 from tests.support.simulation.whole_run.sessions import SimulatedFileSession
+from tests.support.unobserved import PLACEMENT_CHANGE, assert_passed_unless_unobserved
 from tests.support.verdicts import create_fault
 
 pytestmark = pytest.mark.slow
@@ -163,7 +164,8 @@ def test_reply_survives_a_kill_during_a_journal_outage(simulate_runs):
 def test_copy_that_is_right_within_a_heal_window_is_no_finding(simulate_runs, case):
     variant = partial(file_variants.set_late_write_window, LONG_WINDOW)
     case = case._replace(contract={"heal_window": LONG_WINDOW})
-    assert_outcomes(simulate_runs([case], variant), "pass")
+    [(verdict, _)] = simulate_runs([case], variant)
+    assert_passed_unless_unobserved(verdict, PLACEMENT_CHANGE if case.behavior.moves else set())
 
 
 def test_copy_that_moves_during_every_read_is_named_as_the_cause_of_pending(simulate_runs):

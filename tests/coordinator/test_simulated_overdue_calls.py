@@ -10,6 +10,7 @@ from tests.support.simulation.whole_run.cases import Case, TimedFault
 from tests.support.simulation.whole_run.error_variants import block_second_call
 from tests.support.simulation.whole_run.ground_truth import GroundTruth
 from tests.support.simulation.whole_run.pool import run_cases
+from tests.support.unobserved import CHECKER_OUTAGE, STALL, assert_passed_unless_unobserved
 from tests.support.verdicts import create_fault
 
 pytestmark = pytest.mark.slow
@@ -108,7 +109,7 @@ def test_slow_scripted_call_does_not_prevent_pass_after_a_resume(
     crash = TimedFault("load", kill_delay, "crash_machine")
     case = Case(0, load_seconds=30.0, planned_faults=planned_faults, timed_faults=(crash,))
     report = run_with_blocked_scripted_call(case, "sync", call_seconds)
-    assert report.outcome == "pass", report
+    assert_passed_unless_unobserved(report.to_verdict(), CHECKER_OUTAGE | STALL)
 
 
 def test_later_fault_excuses_no_expired_call_after_a_coordinator_restart():

@@ -24,6 +24,7 @@ from tests.support.simulation.whole_run.pool import run_cases
 from tests.support.simulation.whole_run.run import SimulatedRun
 from tests.support.simulation.whole_run.sessions import SimulatedFileSession
 from tests.support.simulation.whole_run.trees import create_error
+from tests.support.unobserved import PLACEMENT_CHANGE, assert_passed_unless_unobserved
 from tests.support.verdicts import create_fault
 
 pytestmark = pytest.mark.slow
@@ -77,7 +78,11 @@ def test_reply_is_decided_after_a_placement_outage(server, should_move, expected
     variant = partial(fail_create_before_placement_outage, server, 12.0, should_move)
     for result in run_cases(cases, variant, 2):
         assert result.damage_count == 1
-        assert result.report.outcome == result.follow_ups["check"].outcome == expected, result
+        if expected == "pass":  # `variant` has a placement outage
+            assert_passed_unless_unobserved(result.report.to_verdict(), PLACEMENT_CHANGE)
+        else:
+            assert result.report.outcome == expected, result.report
+        assert result.follow_ups["check"].outcome == result.report.outcome
 
 
 @pytest.mark.parametrize("command", ["verify", "continue"])

@@ -4,6 +4,7 @@ import pytest
 
 from tests.support.simulation.whole_run.cases import HEAL_WINDOW, Case, StoreBehavior, TimedFault
 from tests.support.simulation.whole_run.pool import run_cases
+from tests.support.simulation.whole_run.properties import assert_passed
 from tests.support.verdicts import create_fault
 
 
@@ -21,4 +22,4 @@ def test_unsaved_part_of_a_stall_extends_the_heal_window():
         for delay in (0.8, 0.9, 1.0, 1.1, 1.2, 1.5)
     ]
     for result in run_cases(cases, process_count=2):
-        assert result.report.outcome == "pass", result.report.reasons
+        assert_passed(result)

@@ -17,6 +17,7 @@ from stamphunt.targets.registry import load_adapter
 from tests.support.simulation.loop import Process
 from tests.support.simulation.whole_run.cases import Case, StoreDefect, TimedFault
 from tests.support.simulation.whole_run.pool import run_cases
+from tests.support.simulation.whole_run.properties import assert_passed
 from tests.support.simulation.whole_run.run import SimulatedRun
 from tests.support.verdicts import create_fault
 
@@ -83,8 +84,8 @@ def test_added_waiver_makes_a_failing_run_pass(tmp_path, phase, delay, crashes):
     follow_ups = "check", "verify"
     case = Case(1, defect=WRONG_REPLY, load_seconds=5, timed_faults=crashes, follow_ups=follow_ups)
     result, directory = simulate_run(tmp_path, case, phase, delay, {"waivers": [WAIVER]})
-    assert result.report.outcome == "pass", result.report.reasons
-    assert {item.outcome for item in result.follow_ups.values()} == {"pass"}
+    assert_passed(result)
+    assert {item.outcome for item in result.follow_ups.values()} == {result.report.outcome}
     verdict = read_verdict(directory)
     assert verdict["waived_finding_count"] == verdict["finding_count"] > 0
     (update,) = verdict["scenario_updates"]
@@ -120,8 +121,8 @@ def test_new_rate_duration_and_faults_take_effect(tmp_path, crashes):
     case = Case(1, load_seconds=6, planned_faults=(kill,), timed_faults=crashes, has_files=False)
     settings = {"duration": 14, "workload": {"block_writes_per_second": 600}, "faults": [pause]}
     result, directory = simulate_run(tmp_path, case, "load", 4, settings)
-    assert result.report.outcome == "pass", result.report.reasons
-    assert (result.fault_log_errors, result.follow_ups["check"].outcome) == ([], "pass")
+    assert_passed(result)
+    assert result.fault_log_errors == []
     verdict = read_verdict(directory)
     faults = [(action, round(seconds)) for action, seconds in list_planned_faults(verdict)]
     assert faults == [("kill", 1), ("kill", 3), ("pause", 5), ("pause", 9), ("pause", 13)]

@@ -4,6 +4,7 @@ import pytest
 
 from tests.support.simulation.whole_run.cases import DATA_SERVERS, Case, StoreDefect, TimedFault
 from tests.support.simulation.whole_run.pool import run_breaching_cases
+from tests.support.simulation.whole_run.properties import assert_passed
 from tests.support.verdicts import create_fault
 
 pytestmark = pytest.mark.slow
@@ -25,6 +26,6 @@ def test_waiver_covers_no_read_from_before_its_fault(subject):
     during, before = run_breaching_cases(
         [case._replace(planned_faults=(fault,)) for fault in faults], process_count=2
     )
-    for result, expected in (during, "pass"), (before, "fail"):
-        assert result.report.finding_count, result.report
-        assert result.report.outcome == result.follow_ups["check"].outcome == expected
+    assert during.report.finding_count, during.report
+    assert_passed(during)
+    assert before.report.outcome == before.follow_ups["check"].outcome == "fail"

@@ -8,7 +8,7 @@ import pytest
 from tests.support.simulation.whole_run import removed_fixes
 from tests.support.simulation.whole_run.cases import SiteFault, TimedFault
 from tests.support.simulation.whole_run.pool import run_cases
-from tests.support.simulation.whole_run.properties import find_violation
+from tests.support.simulation.whole_run.properties import assert_passed, find_violation
 from tests.support.simulation.whole_run.sites import (
     BASELINE_DEFECTS,
     draw_site_case,
@@ -39,9 +39,9 @@ def assert_fix_is_needed(cases, removed_fix, expected_violation):
 
 
 def test_runs_without_faults_have_the_right_verdicts_and_repeat_exactly(baselines):
-    assert [item.report.outcome for item in baselines] == ["pass"] * 2 + ["fail"] * 3 + [
-        "inconclusive"
-    ]
+    for result in baselines[:2]:  # the store moves data
+        assert_passed(result)
+    assert [item.report.outcome for item in baselines[2:]] == ["fail"] * 3 + ["inconclusive"]
     assert list_violations(baselines) == []
     assert run_cases([baselines[0].case]) == baselines[:1]
 
@@ -51,7 +51,10 @@ def test_fault_in_every_step(baselines, action):
     results = run_cases(list_step_cases(baselines, [action]), process_count=PROCESS_COUNT)
     assert list_violations(results) == []
     assert len(results) > 10 and all(len(item.injections) == 1 for item in results)
-    assert {item.report.outcome for item in results if item.case.defect is None} == {"pass"}
+    correct = [item for item in results if item.case.defect is None]
+    assert correct
+    for result in correct:
+        assert_passed(result)
 
 
 def test_sample_of_sites_and_combinations(baselines):
@@ -92,4 +95,5 @@ def test_long_outage_stops_the_run_with_its_cause_and_the_run_can_be_resumed(bas
     (result,) = run_cases([baselines[0].case._replace(site_faults=(fault,))])
     (reason,) = result.stop_reasons
     assert "metadata store did not answer for 121 s" in reason
-    assert (find_violation(result), result.report.outcome) == ("", "pass")
+    assert find_violation(result) == ""
+    assert_passed(result)

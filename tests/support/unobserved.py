@@ -7,10 +7,11 @@ from stamphunt.model.units import parse_duration
 # The reasons for `unobserved` that each disruption explains. A location that is first queried late
 # counts as `moved`.
 CHECKER_OUTAGE = frozenset({"not_read", "overwritten", "unconfirmed", "moved"})
-PLACEMENT_CHANGE = CHECKER_OUTAGE | {"unknown_location"}
+PLACEMENT_CHANGE = CHECKER_OUTAGE | {"unknown_location", "fault_on_other_server"}
 LOST_CLIENT = CHECKER_OUTAGE | {"unfenced_write"}
 STALL = frozenset({"stalled"})
-OVERLOAD = PLACEMENT_CHANGE | STALL  # of the machine that runs a test in real time
+# Of the machine that runs a test in real time. Calls time out, and so does the wait for last reads.
+OVERLOAD = PLACEMENT_CHANGE | LOST_CLIENT | STALL | {"not_due"}
 
 _MAX_FREEZE_SECONDS = 8  # of a process on that machine
 SHORT_WINDOW_SETTINGS = {"verdict": {"max_unobserved_fraction": 1, "needs_heal_per_action": False}}

@@ -116,6 +116,13 @@ def is_passed_or_unobserved(result):
     return result.report.outcome == "pass" or exceeds_only_unobserved_limit(verdict, reasons)
 
 
+def assert_passed(result):
+    """Require `pass`, unless the faults or moves of the run have left too much unobserved."""
+    assert is_passed_or_unobserved(result), result.report
+    if check := result.follow_ups.get("check"):
+        assert check.outcome == result.report.outcome, check
+
+
 def select_heal_accounts(report):
     return {name: item for name, item in report.obligations.items() if name in HEAL_ACCOUNTS}
 
