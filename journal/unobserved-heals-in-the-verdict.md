@@ -32,8 +32,8 @@ An overloaded machine is a fault of the checker that no test controls. `Run.wait
 `limit`, `checker_error` and `history_lost`, also within the limit. Simulated tests with a fault of the checker, a stall or a move use
 `assert_passed`, which accepts only the reasons of what the case contains.
 
-Many tests have windows of 1 to 4 s, and need exit code 0 from later commands. Below 8 s, `format_test_scenario` lifts the two limits,
-and the same check of the reasons applies. The simulation has the default limits or stricter ones, and requires `pass` unless a case has a
+Many tests need exit code 0 from the run, or from a later command. So `format_test_scenario` lifts the two limits, and the same check of
+the reasons applies. The default scenario and the examples keep them. The simulation has the default limits or stricter ones, and requires `pass` unless a case has a
 fault of the checker, a stall or a move.
 
 ## Replaced tests
@@ -51,3 +51,4 @@ The twins are in `tests/independent/heal/`. They set `max_unobserved_fraction = 
 | The late replies of a silent host | `damage_by_a_silent_hosts_write_counts_only_after_its_reply` | The legal twin's store confirmed a fence, and had unequal copies 3 s later. That is a breach, which the old path missed. The store now confirms no fence |
 | `stalled_relay_that_can_receive_no_hold_stops_the_writes` | Deleted | A write before the deadline breaks no promise. The rule's tests have it as `superseded` |
 | `stall_total_covers_machines_that_alternate_while_others_stalled_longer` | Deleted | That total decides no verdict. Each deadline adds up its own machines' stalls |
+| `stopped_machine_beyond_the_limit_is_inconclusive_without_a_finding` | `stopped_machine_causes_no_finding`, and `heal_beyond_max_stall_fraction_is_unobserved` without real time | A heal that ends before the stop is now met |

@@ -8,7 +8,7 @@ import pytest
 from benchmarks.support.scenarios import read_json_lines, run_scenario
 from tests.support.example_adapter import install_example_adapter
 from tests.support.runs import Run, run_command, wait_until
-from tests.support.unobserved import SHORT_WINDOW_SETTINGS
+from tests.support.unobserved import REAL_TIME_SETTINGS
 
 FILE_SIZE = 1 << 20
 
@@ -86,7 +86,7 @@ def test_verify_checks_every_file_through_every_mount(tmp_path, damaged_mount):
             "operation_timeout": "30s",
         },
     }
-    assert run_scenario(settings | SHORT_WINDOW_SETTINGS, tmp_path / "run")["verdict"] == "pass"
+    assert run_scenario(settings | REAL_TIME_SETTINGS, tmp_path / "run")["verdict"] == "pass"
 
     (mount := tmp_path / damaged_mount).unlink()
     [directory] = shutil.copytree(replica, mount).iterdir()

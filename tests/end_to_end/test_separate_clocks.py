@@ -80,7 +80,7 @@ def test_a_correct_store_passes_through_clock_and_process_faults(tmp_path):
         verdict = run.wait_for_verdict("pass")
     assert verdict["counts"]["operations_without_outcome"] > 0
     assert verdict["timings"]["blind_interval_p99_ms"] < 60_000  # a new epoch skips ten minutes
-    assert run_command("check", run.directory).returncode == run.process.returncode
+    assert run_command("check", run.directory).returncode == 0
 
     spec, shards = open_saved_run(run.directory)
     logs = [concatenate_rows(list(shard.read_log())) for shard in shards]

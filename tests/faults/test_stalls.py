@@ -168,15 +168,13 @@ def test_frozen_disk_during_a_heal_does_not_fail_the_store(tmp_path):
 
 
 @pytest.mark.slow
-def test_stopped_machine_beyond_the_limit_is_inconclusive_without_a_finding(tmp_path):
+def test_stopped_machine_causes_no_finding(tmp_path):
     with Run(tmp_path) as run:
-        run.start_scenario(WIPE_SETTINGS | {"verdict": {"max_stall_fraction": 0.05}})
+        run.start_scenario(WIPE_SETTINGS)
         wait_for_restart(run)
         with stop_processes([run.process, *run.list_processes()]):
             time.sleep(STALL_SECONDS)
-        verdict = run.wait_for_verdict("inconclusive")
-    assert verdict["finding_count"] == 0
-    assert any("stall" in reason for reason in verdict["reasons"])
+        verdict = run.wait_for_verdict("pass")
     assert get_longest_stall(run, verdict) > STALL_SECONDS - 1
 
 

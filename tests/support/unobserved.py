@@ -2,7 +2,6 @@
 
 from benchmarks.support.scenarios import format_scenario, merge_settings
 from stamphunt.judge.heal.reports import HEAL_ACCOUNTS
-from stamphunt.model.units import parse_duration
 
 # The reasons for `unobserved` that each disruption explains. A location that is first queried late
 # counts as `moved`.
@@ -13,20 +12,16 @@ STALL = frozenset({"stalled"})
 # Of the machine that runs a test in real time. Calls time out, and so does the wait for last reads.
 OVERLOAD = PLACEMENT_CHANGE | LOST_CLIENT | STALL | {"not_due"}
 
-_MAX_FREEZE_SECONDS = 8  # of a process on that machine
-SHORT_WINDOW_SETTINGS = {"verdict": {"max_unobserved_fraction": 1, "needs_heal_per_action": False}}
+REAL_TIME_SETTINGS = {"verdict": {"max_unobserved_fraction": 1, "needs_heal_per_action": False}}
 
 
 def format_test_scenario(settings):
-    """Return TOML. A window that a freeze can outlast gets no limits on unobserved heals.
+    """Return TOML for a run in real time, in which a freeze of a process can outlast any window.
 
-    The exit codes of the run and of later commands then do not depend on the machine's load.
-    `Run.wait_for_verdict` still checks the reasons.
+    Without limits on unobserved heals, no exit code depends on the machine's load.
+    `Run.wait_for_verdict` checks their reasons instead.
     """
-    window = settings.get("contract", {}).get("heal_window", 0)
-    if (parse_duration(window) if isinstance(window, str) else window) < _MAX_FREEZE_SECONDS:
-        settings = merge_settings(SHORT_WINDOW_SETTINGS, settings)
-    return format_scenario(settings)
+    return format_scenario(merge_settings(REAL_TIME_SETTINGS, settings))
 
 
 def list_unobserved_reasons(obligations):

@@ -6,7 +6,7 @@ import pytest
 
 from benchmarks.support.scenarios import format_scenario
 from tests.support.runs import run_command
-from tests.support.unobserved import SHORT_WINDOW_SETTINGS
+from tests.support.unobserved import REAL_TIME_SETTINGS
 
 pytestmark = pytest.mark.slow
 
@@ -15,7 +15,7 @@ pytestmark = pytest.mark.slow
 def test_plain_directory_passes_only_with_replica_access(tmp_path, has_replicas):
     (store := tmp_path / "störe 1").mkdir()
     (tmp_path / "scenario.toml").write_text(
-        format_scenario(SHORT_WINDOW_SETTINGS)
+        format_scenario(REAL_TIME_SETTINGS)
         + f'duration = "2s"\n[target]\nadapter = "posix"\nmounts = ["{store}"]\n'
         + (f'replica_directories = ["{store}"]\n' if has_replicas else "")
         + '[contract]\nheal_window = "1s"\n'

@@ -36,8 +36,6 @@ def earlier_directory(tmp_path):
 def test_suspended_command_does_not_extend_the_heal_window(tmp_path, arguments):
     # The server heals 10 s after its fault, and the heal window is 2 s.
     (tmp_path / "host.toml").write_text('[hooks]\npause = "touch paused"\nresume = "touch resumed"')
-    with arguments[0].open("a") as stream:  # as if the run were longer
-        stream.write("\n[verdict]\nmax_stall_fraction = 0.9\n")
     with Run(tmp_path) as run:
         # The kernel discards SIGTSTP in an orphaned process group, so this is a job of its own.
         command = [*COMMAND, "run", *arguments, "--output-directory", run.directory]
