@@ -6,11 +6,11 @@ from stamphunt.judge.heal.reports import HEAL_ACCOUNTS
 # The reasons for `unobserved` that each disruption explains. A location that is first queried late
 # counts as `moved`.
 CHECKER_OUTAGE = frozenset({"not_read", "overwritten", "unconfirmed", "moved"})
-PLACEMENT_CHANGE = CHECKER_OUTAGE | {"unknown_location", "fault_on_other_server"}
+PLACEMENT_CHANGE = CHECKER_OUTAGE | {"unknown_location", "fault_on_other_server", "not_due"}
 LOST_CLIENT = CHECKER_OUTAGE | {"unfenced_write"}
 STALL = frozenset({"stalled"})
 # Of the machine that runs a test in real time. Calls time out, and so does the wait for last reads.
-OVERLOAD = PLACEMENT_CHANGE | LOST_CLIENT | STALL | {"not_due"}
+OVERLOAD = PLACEMENT_CHANGE | LOST_CLIENT | STALL
 
 REAL_TIME_SETTINGS = {"verdict": {"max_unobserved_fraction": 1, "needs_heal_per_action": False}}
 
