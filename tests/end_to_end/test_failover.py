@@ -75,6 +75,8 @@ def test_detached_run_passes_after_its_machine_is_lost_during_a_wipe(tmp_path):
         command = [*machines.hub_prefix, *COMMAND]
         status = subprocess.run([*command, "status", run.directory, "--json"], capture_output=True)
         assert json.loads(status.stdout)["verdict"] == "pending"
+        cleaning = [*command, "clean", run.directory, "--discard-history"]
+        assert b"is busy with run" in subprocess.run(cleaning, capture_output=True).stderr
         shutil.rmtree(run.directory)
         assert run.start_scenario(SETTINGS, *options).process.wait() == 2
         assert "is busy with run" in run.log_path.read_text()

@@ -7,6 +7,7 @@ standbys on the history nodes. A candidate whose term has ended exits, and its a
 import asyncio
 import contextlib
 import logging
+import os
 from typing import NoReturn
 
 from stamphunt.coordinator.coordinator import Coordinator
@@ -22,6 +23,7 @@ from stamphunt.metadata.etcd import EtcdStore
 from stamphunt.metadata.store import TermEndedError
 from stamphunt.metadata.stored_value import StoredValue
 from stamphunt.model.errors import ConfigurationError
+from stamphunt.model.exit_codes import EXIT_RESTART
 from stamphunt.model.output_files import EVIDENCE_FILE, FINDINGS_FILE, VERDICT_FILE
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.election import LEASE_KEY, Claim, LeaseCandidate, renew_lease
@@ -81,7 +83,6 @@ class CandidateProcess:
         return await is_run_announced(self._cluster_store, self._run.spec, self._run.is_verify)
 
     async def _hold_lease(self, claim: Claim) -> None:
-        """Raises TermEndedError."""
         context = self._context
         logger.info("coordinating in term %d", claim.term)
         assert isinstance(context.metadata, EtcdStore)
@@ -94,7 +95,11 @@ class CandidateProcess:
         work = self._coordinate_as_standby(claim) if context.index else self._coordinate(claim)
         tasks = map(asyncio.ensure_future, (renewal, self._cluster_store.run_compactions(), work))
         done, _ = await asyncio.wait(list(tasks), return_when=asyncio.FIRST_COMPLETED)
-        await gather_results(done)
+        try:
+            await gather_results(done)
+        except TermEndedError as error:  # no crash: the successor has recorded its takeover
+            logger.info("term %d has ended: %s", claim.term, error)
+            os._exit(EXIT_RESTART)
 
     async def _coordinate(self, claim: Claim) -> None:
         context, shared_files = self._context, None if self._run.is_verify else self._shared_files

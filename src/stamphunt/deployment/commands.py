@@ -182,7 +182,7 @@ def verify_run(
             f"end it with `stamphunt finish {shlex.quote(str(directory))}`"
         )
     cluster = load_cluster_of_run(directory, cluster_file)
-    check_cluster_is_free(cluster, spec)
+    check_cluster_is_free(cluster, spec, may_take_over=True)
     if has_unfinished_faults(directory):  # without its hooks, a fault would count as undone
         _check_machines(spec, cluster, config)
     with files.lock_run_directory(directory), lock_cluster(cluster):
@@ -275,7 +275,7 @@ def _run_to_verdict(
 
 def _check_machines(spec: RunSpec, cluster: Cluster | None, config: HostConfig) -> None:
     check_faults(spec, 0, config, bool(list_store_services(spec.scenario)))
-    check_cluster_is_free(cluster, spec)
+    check_cluster_is_free(cluster, spec, may_take_over=True)
 
 
 def _update_reports(directory: Path) -> None:

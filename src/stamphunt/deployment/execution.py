@@ -53,12 +53,15 @@ def load_cluster_of_run(directory: Path, cluster_file: Path | None) -> Cluster |
     return None
 
 
-def check_cluster_is_free(cluster: Cluster | None, spec: RunSpec) -> None:
+def check_cluster_is_free(
+    cluster: Cluster | None, spec: RunSpec, may_take_over: bool = False
+) -> None:
+    """With `may_take_over`, the run `spec` itself may be running, as under a standby."""
     if cluster is None:
         return
     cluster.load_credentials()
     current, is_running = read_current_run(cluster) or (spec, False)
-    if not is_running or current.layout.run_id == spec.layout.run_id:
+    if not is_running or (may_take_over and current.layout.run_id == spec.layout.run_id):
         return
     names = ["agent-0", *(process.name for process in list_standbys(current))]
     for endpoint in filter(None, map(current.endpoints.get, names)):
