@@ -11,7 +11,7 @@ from stamphunt.agent.reporter import AgentReporter
 from stamphunt.agent.stall_monitor import StallMonitor
 from stamphunt.clock import protocol as clock_protocol
 from stamphunt.clock.protocol import ClockEpoch, ClockReading
-from stamphunt.coordinator.fault_log import FaultLogWriter
+from stamphunt.coordinator.fault_log import ClockSampler, FaultLogWriter
 from stamphunt.model.fault_log import FaultTable, FaultUpdate
 from stamphunt.model.messages import decode_message
 from tests.coordinator.test_monitor import Machines
@@ -51,9 +51,10 @@ class LoggedMachines(Machines):
         self._appends.append(asyncio.create_task(commit_records()))
         return self._appends[-1]
 
-    async def start_coordinator(self):
+    async def start_coordinator(self, sampler=None):
         await super().start_coordinator()
         self.writer = FaultLogWriter(self.context, self.timeline, self.monitor.reports, self)
+        self.writer.sampler = sampler or self.writer.sampler
         self._writing = asyncio.create_task(self.writer.run())
 
     def kill_coordinator(self):
@@ -195,5 +196,30 @@ def test_bounds_across_a_new_epoch_name_both_epochs(simulate):
         await asyncio.sleep(3)
         (crash,) = machines.intervals.values()
         assert (crash.begin.earliest.epoch, crash.end.latest.epoch) == (1, 2)
+
+    simulate(check_log)
+
+
+def test_standby_dates_a_fault_that_ended_before_its_takeover(simulate, monkeypatch):
+    async def check_log(machines, loop):
+        sampler = ClockSampler(machines._create_context("standby", 1))
+        sampling = asyncio.create_task(sampler.sample_as_standby())
+        event = await machines.timeline.begin_event(action="kill", role="server", index=1)
+        await asyncio.sleep(5)
+        machines.kill_coordinator()
+        await asyncio.sleep(1)
+        end_time = loop.time()
+        await asyncio.sleep(8)
+        sampling.cancel()
+        monkeypatch.setattr("stamphunt.coordinator.fault_log.read_boot_id", lambda: "other")
+        await machines.start_coordinator(sampler)
+        times = machines.timeline.times[event.id]  # as the follower gets them from the agent
+        times.earliest_end = times.latest_end = machines.timeline.get_time() - (
+            loop.time() - end_time
+        )
+        await machines.timeline.end_event(event.id)
+        await asyncio.sleep(2)
+        earliest, latest = get_seconds(machines.intervals[f"0/{event.id}"].end)
+        assert end_time - 0.1 < earliest <= end_time <= latest < end_time + 0.1
 
     simulate(check_log)

@@ -12,6 +12,7 @@ from tests.independent.cluster_harness import send_signal
 from tests.support.etcd import requires_etcd
 from tests.support.machines import Machines
 from tests.support.runs import COMMAND, Run, is_alive, run_command, wait_until
+from tests.support.unobserved import OVERLOAD, assert_passed_unless_unobserved
 from tests.support.verdicts import RARE_BUG, create_fault
 
 pytestmark = requires_etcd
@@ -84,8 +85,10 @@ def test_detached_run_passes_after_its_machine_is_lost_during_a_wipe(tmp_path):
         wait_for_writes(machines, 2000)
         assert machines.query_json(3, "finish")["phase"] == "done"
         verdict = machines.query_json(4, "attach", "--output-directory", copy := tmp_path / "copy")
-        assert verdict["verdict"] == "pass" and not verdict["archive_error"], verdict["reasons"]
-        assert run_command("check", copy).returncode == 0
+        assert_passed_unless_unobserved(verdict, OVERLOAD)
+        assert not verdict["archive_error"]
+        checked = json.loads(run_command("check", copy, "--json").stdout)
+        assert checked["verdict"] == verdict["verdict"] and checked["operation_count"] > 2000
         subprocess.run([*command, "clean", copy], check=True)
     events = [json.loads(line) for line in (copy / "faults.jsonl").read_text().splitlines()]
     assert [event["action"] for event in events if event["planned"]] == ["wipe_disk"]

@@ -10,6 +10,7 @@ from stamphunt.coordinator.early_stop import SKIPPED_REASON, end_faults, is_step
 from stamphunt.coordinator.ended_load import announce_end_of_load
 from stamphunt.coordinator.evidence import EvidenceCollector
 from stamphunt.coordinator.external_faults import record_external_fault
+from stamphunt.coordinator.fault_log import ClockSampler
 from stamphunt.coordinator.notifier import Notifier
 from stamphunt.coordinator.phases import (
     Activity,
@@ -106,6 +107,7 @@ class Coordinator:
         if self._claim and (self._claim.is_takeover or context.index):
             await record_takeover(self._timeline)
         self._components = components = Components(context, self._timeline, self._is_verify)
+        components.fault_log.sampler = context.get_singleton(ClockSampler)
         if self._claim and self._claim.is_same_session:
             components.monitor.skip_lost_machines(self._claim.silent_machine)
         job: Job = "archive" if self._files.has_final_verdict() else "run"

@@ -7,6 +7,7 @@ at the rate of real time, and so reach the time in which no coordinator ran.
 import asyncio
 import contextlib
 import math
+from collections import deque
 from collections.abc import Iterable
 from typing import NamedTuple, NoReturn
 
@@ -37,6 +38,8 @@ from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.tasks import gather_results
 from stamphunt.targets.server_registry import ServerRegistry
 
+_STANDBY_SAMPLE_INTERVAL_SECONDS = 2.0
+_MAX_STANDBY_SAMPLES = 600
 _STATE_KEY = "timeline/fault_log"
 _MIN_INTERVAL_SECONDS = 0.2  # between two updates
 _MAX_INTERVAL_SECONDS = 1.0
@@ -75,6 +78,25 @@ class _PendingUpdate(NamedTuple):
     stalls: list[StallBounds]
 
 
+class ClockSampler:
+    """A standby samples too, so that it can date the faults that end before its takeover."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._clock = ClockClient(context, NO_CLOCK)
+        self.standby_samples = deque[ClockSample](maxlen=_MAX_STANDBY_SAMPLES)
+
+    async def take_sample(self) -> ClockSample:
+        get_time = asyncio.get_running_loop().time
+        sent_at = get_time()
+        exchange = await self._clock.exchange_timestamps()
+        return ClockSample(sent_at, get_time(), Instant(exchange.reference_time, exchange.epoch))
+
+    async def sample_as_standby(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(_STANDBY_SAMPLE_INTERVAL_SECONDS)
+            self.standby_samples.append(await self.take_sample())
+
+
 class FaultLogWriter:
     def __init__(
         self,
@@ -87,7 +109,7 @@ class FaultLogWriter:
         self._timeline = timeline
         self._reports = reports
         self._journal = journal
-        self._clock = ClockClient(context, NO_CLOCK)
+        self.sampler = ClockSampler(context)  # a standby replaces it with its own
         self._registry = ServerRegistry(context)
         self._stored_state = StoredValue(context.metadata, _STATE_KEY, _SavedState)
         self._samples: ClockSamples  # from the start of `run`
@@ -105,9 +127,13 @@ class FaultLogWriter:
     async def run(self) -> None:
         """No shard waits for another one, and none for the metadata store after the start."""
         state = await self._stored_state.load_value()
-        self._samples = ClockSamples(state.sample.instant if state.sample else Instant(0, 0))
+        first_instant = state.sample.instant if state.sample else Instant(0, 0)
+        self._samples = ClockSamples(first_instant)
         if state.sample and state.boot_id == read_boot_id():
             self._samples.add_sample(state.sample)
+        for sample in self.sampler.standby_samples:
+            if sample.instant.time > first_instant.time:
+                self._samples.add_sample(sample)
         for event in self._timeline.get_events():
             if event.end_seconds is not None and event.end_seconds < state.complete_seconds:
                 self._timeline.times[event.id].is_end_logged = True
@@ -237,12 +263,8 @@ class FaultLogWriter:
         return _Scope((*planned, *joined), hosts)
 
     async def _add_sample(self) -> Instant:
-        get_time = asyncio.get_running_loop().time
-        sent_at = get_time()
-        exchange = await self._clock.exchange_timestamps()
-        instant = Instant(exchange.reference_time, exchange.epoch)
-        self._samples.add_sample(ClockSample(sent_at, get_time(), instant))
-        return instant
+        self._samples.add_sample(sample := await self.sampler.take_sample())
+        return sample.instant
 
     def _convert_bounds(self, earliest: float, latest: float) -> TimeBounds:
         first, second = (

@@ -11,6 +11,7 @@ import os
 from typing import NoReturn
 
 from stamphunt.coordinator.coordinator import Coordinator
+from stamphunt.coordinator.fault_log import ClockSampler
 from stamphunt.coordinator.publisher import shorten_lists
 from stamphunt.coordinator.recorded_findings import read_recorded_status
 from stamphunt.coordinator.result_files import ResultFiles
@@ -66,8 +67,12 @@ class CandidateProcess:
 
     async def _run_standby(self) -> None:
         downloads = asyncio.create_task(self._download_logs())
+        sampling = asyncio.create_task(
+            self._context.get_singleton(ClockSampler).sample_as_standby()
+        )
         claim = await self._candidate.wait_for_lease()
         downloads.cancel()
+        sampling.cancel()
         if await self._is_announced():
             await self._hold_lease(claim)
         await asyncio.Event().wait()  # until its node reads that the run has ended
