@@ -67,4 +67,4 @@ In the simulation, 64 runs with crashes in the closing steps gave 34 right passe
   Without that wait, the loss of the first machine and then of the standby's stopped it for at most 5.3 s.
 - `clean --discard-history` of the first directory deleted a run that a standby coordinated, because a run with the same ID did not count as busy.
 - A heal that was 5.5 s late gave `inconclusive`, when its fault ended during the takeover. The successor had no earlier sample of the reference clock, so the end was
-  uncertain by the whole outage. Extrapolating backwards would assume that no clock froze meanwhile. Standbys now take samples while they wait.
+  uncertain by the whole outage. Extrapolating backwards would assume that no clock froze meanwhile. Standbys now take samples while they wait, and the same case gives `late_heal`.
