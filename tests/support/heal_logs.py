@@ -78,7 +78,17 @@ class HealLog:
         state = BlockState(self.stamps, self.get_time(self.changed_at), self.flags)
         self.apply_record(JudgedObservation(observation, [state] * len(blocks), end.time + 1))
 
-    def fault(self, begin, end, server=2, window=WINDOW, action="kill", slack=0):
+    def fault(
+        self,
+        begin,
+        end,
+        server=2,
+        window=WINDOW,
+        action="kill",
+        slack=0,
+        begin_slack=0,
+        skipped=False,
+    ):
         """`server` is None for the metadata service. `slack` is the uncertainty of `end`."""
         role = "machine" if action == "stall" else "metadata" if server is None else "server"
         interval = FaultInterval(
@@ -89,8 +99,9 @@ class HealLog:
             None if server is None else (server,),
             (),
             window,
-            TimeBounds(self.get_instant(begin), self.get_instant(begin)),
+            TimeBounds(self.get_instant(begin), self.get_instant(begin + begin_slack)),
             end and TimeBounds(self.get_instant(end), self.get_instant(end + slack)),
+            skipped=skipped,
         )
         self.update(end or begin, [interval], watermark_seconds=begin)
 

@@ -67,6 +67,16 @@ async def test_server_is_verified_as_soon_as_it_has_healed(tmp_path):
     assert (cluster.auditor.get_progress().heal_times.fault_count, cluster.ledger.count) == (1, 0)
 
 
+async def test_smallest_sample_has_every_write_that_a_faulty_server_misses(tmp_path, monkeypatch):
+    monkeypatch.setattr(shard.WorkBudget, "update_fraction", lambda _: 0.0)
+    async with start_cluster(tmp_path, **LONG_WINDOW) as cluster:
+        await start_observers(cluster)
+        await begin_fault(cluster, 1)
+        await cluster.write(0, count=64, servers=[0, 2])
+        await wait_for_polls(cluster)
+        assert set(list_open_blocks(cluster)) == set(range(64))
+
+
 async def test_most_blocks_that_a_faulty_server_misses_stay_writable(tmp_path):
     async with start_cluster(tmp_path, file_blocks=256, **LONG_WINDOW) as cluster:
         await start_observers(cluster)
@@ -160,7 +170,7 @@ async def test_sample_shrinks_for_slow_replicas_and_leaves_nothing_unobserved(tm
 
         async def write_until_sampled():
             await asyncio.gather(*map(cluster.write, addresses))
-            return budget._fraction < 1
+            return budget._scanner_fraction < 1
 
         await wait_until(write_until_sampled)
         cluster.store.before_cached_read = lambda _: None

@@ -23,6 +23,7 @@ def list_read_times(schedule, start, end, contents=STALE):
         schedule.update_faults()
         for watch in schedule.take_due_watches(now, now):
             schedule.record_read(watch, BlockObservation(ADDRESS, LOCATION, contents), now, False)
+            watch.busy_until = 0
             times.append(round(step * STEP_SECONDS, 1))
     return times
 

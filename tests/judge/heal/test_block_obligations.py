@@ -74,6 +74,8 @@ CASES = {
     "never_read": ([], ["not_read"]),
     "one_wrong_read": ([read(11.1, STALE), read(12, RIGHT)], ["unconfirmed"]),
     "one_read_journaled_twice": ([read(11.1, STALE)] * 2 + [read(12, RIGHT)], ["unconfirmed"]),
+    "slow_read_after_a_later_one": ([read(10.5, UNREAD), read(10, RIGHT)], ["met"]),
+    "slow_read_after_a_later_wrong_one": ([read(10.5, STALE), read(10, RIGHT)], ["not_read"]),
     "lost_on_all_copies": (read_twice(11.1, (OLD, OLD, OLD)), ["violated"]),
     "violation_counts_once": ([*read_twice(11.1, STALE), *read_twice(30, STALE)], ["violated"]),
     "surplus_copy": (read_twice(12, (*RIGHT, OLD), LocatedExtent((0, 1, 2, 3))), ["violated"]),
@@ -108,6 +110,20 @@ CASES = {
     "frozen_copy_of_a_hot_block": (
         [read(2, STALE), write(9), read(11.1, (NEWER, NEWER, OLD))],
         ["superseded", "violated"],
+    ),
+    "frozen_copy_that_nobody_reads_at_its_deadline": (
+        [read(2, STALE), write(9), read(9.2, (NEWER, NEWER, OLD)), read(18.5, (NEWER,) * 3)],
+        ["superseded", "not_read"],
+    ),
+    "frozen_copy_that_is_overdue_before_a_move": (
+        [
+            read(2, STALE),
+            write(9),
+            *read_twice(12, (NEWER, NEWER, OLD), after=None),
+            lambda log: log.update(13),
+            read(18.5, (NEWER,) * 3, RETURNED),
+        ],
+        ["superseded", "moved"],
     ),
     "trailing_copy_of_a_hot_block": (
         [read(2, STALE), write(9), *read_twice(11.1, (NEWER, NEWER, NEW)), read(12, (NEWER,) * 3)],
@@ -172,6 +188,14 @@ CASES = {
     ),
     "fault_that_never_ends": ([fault(5, None), *read_twice(400, STALE)], ["not_due"]),
     "fault_that_is_logged_late": ([*read_twice(12, STALE), fault(9, 13), read(14, RIGHT)], ["met"]),
+    "skipped_fault": (
+        [read(2, STALE), fault(10, 10, skipped=True), read(19, STALE), read(19.9, RIGHT)],
+        ["not_read"],
+    ),
+    "fault_that_may_have_begun_after_the_deadline": (
+        [read(2, STALE), read(19, STALE), read(19.9, RIGHT), fault(10, 27, begin_slack=15)],
+        ["not_read"],
+    ),
     "fault_after_the_proof": (
         [*read_twice(12, STALE), fault(13, 14), read(15, RIGHT)],
         ["violated"],
@@ -311,6 +335,14 @@ MISSING_COPY_CASES = {
             read(40, RIGHT, MOVED),
         ],
         ["met"],
+    ),
+    "later_faults_of_a_server_that_may_have_lost_the_copy": (
+        [fault(0.5, 1.5, 5), read(2, RIGHT[:2], SHORT), fault(9, 12, 5), read(20, RIGHT, MOVED)],
+        ["moved"],
+    ),
+    "fault_of_a_server_that_has_not_lost_the_copy": (
+        [fault(0.5, 30, 5), read(2, RIGHT[:2], SHORT, former_server=2), read(35, RIGHT, MOVED)],
+        ["moved"],
     ),
     "fault_of_a_possible_destination": (
         [

@@ -6,6 +6,7 @@ from stamphunt.judge.heal.holds import HoldPolicy
 from stamphunt.judge.heal.obligation import HealResult
 from stamphunt.judge.heal.records import BlockObservation
 from stamphunt.judge.heal.reports import HealReport, HealTotals
+from stamphunt.model.content import UNREADABLE
 from stamphunt.model.obligations import (
     AccountName,
     ObligationAccount,
@@ -63,6 +64,16 @@ def test_write_that_nobody_located_counts_against_the_fault(is_read, expected):
     if is_read:
         log.read(6, RIGHT)
     assert log.finish()["heals"] == {expected: 1}
+
+
+def test_missed_write_that_a_slow_scanner_skips_stays_in_the_sample():
+    log = HealLog()
+    log.fault(1, None)
+    log.write(2)
+    log.read(3, (NEW, NEW, UNREADABLE))
+    log.fault(1, 5)
+    log.observe(11, server_samples={2: 1}, skipped=[ADDRESS])
+    assert log.finish()["heals"] == {"not_read": 1}
 
 
 def test_stored_block_that_a_wipe_lost_violates_the_heal():

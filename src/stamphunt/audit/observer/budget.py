@@ -12,8 +12,9 @@ _MAX_DEBT_SECONDS = 3.0  # a pause of the process looks like work
 _MAX_LAG_SHARE = 0.2  # of the judge lag at which the load pauses
 _STEP_SECONDS = 0.2  # between two changes of the fraction
 _MIN_FRACTION = 1 / 256
-_MIN_COUNTS = 2.0, 32.0  # with a slow scanner, and without one
+_MIN_COUNTS = 2, 32  # with a slow scanner, and without one
 _GROWTH_FACTOR = 1.2
+_SCANNER_GROWTH_FACTOR = 1.04  # a direct read follows its write by half of a heal window
 
 
 class WorkBudget:
@@ -22,8 +23,12 @@ class WorkBudget:
         self._max_lag_seconds = _MAX_LAG_SHARE * max_judge_lag
         self._spent_until = self._next_step_time = 0.0
         self._has_slow_reply = False
-        self._fraction = 1.0
-        self.min_count = _MIN_COUNTS[1]  # of the blocks of one sample, whatever the fraction
+        self._cpu_fraction = self._scanner_fraction = 1.0
+
+    @property
+    def min_count(self) -> float:
+        """The blocks of one sample, whatever the fraction."""
+        return max(_MIN_COUNTS[1] * self._scanner_fraction, _MIN_COUNTS[0])
 
     def add_work(self, seconds: float) -> None:
         now = time.monotonic()
@@ -41,9 +46,13 @@ class WorkBudget:
     def update_fraction(self) -> float:
         """Return the factor for the size of the next sample."""
         if (now := time.monotonic()) >= self._next_step_time:
-            factor = 0.5 if self._has_slow_reply or self.is_exceeded() else _GROWTH_FACTOR
-            self._fraction = min(max(self._fraction * factor, _MIN_FRACTION), 1.0)
-            count = self.min_count * (0.5 if self._has_slow_reply else _GROWTH_FACTOR)
-            self.min_count = min(max(count, _MIN_COUNTS[0]), _MIN_COUNTS[1])
+            factor = 0.5 if self.is_exceeded() else _GROWTH_FACTOR
+            self._cpu_fraction = _clamp_fraction(self._cpu_fraction * factor)
+            factor = 0.5 if self._has_slow_reply else _SCANNER_GROWTH_FACTOR
+            self._scanner_fraction = _clamp_fraction(self._scanner_fraction * factor)
             self._next_step_time, self._has_slow_reply = now + _STEP_SECONDS, False
-        return self._fraction
+        return min(self._cpu_fraction, self._scanner_fraction)
+
+
+def _clamp_fraction(fraction: float) -> float:
+    return min(max(fraction, _MIN_FRACTION), 1.0)

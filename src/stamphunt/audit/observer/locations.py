@@ -22,6 +22,7 @@ class KnownLocation(NamedTuple):
     location: LocatedExtent
     since: int = 0  # the reference time from which every answer was `location`
     queried_at: int = -1  # the local time at which the last fresh query began
+    former_server: int = NO_SERVER  # that was listed before `location`, if that has fewer servers
 
 
 class Locations(NamedTuple):
@@ -65,6 +66,9 @@ class LocationTable:
         """After `timeout` or a failed query, the last known locations are returned."""
         self._requested[is_fresh].append(addresses)
         await asyncio.wait([asyncio.create_task(self._queries[is_fresh]())], timeout=timeout)
+        return self.get_locations(addresses)
+
+    def get_locations(self, addresses: Int64Array) -> Locations:
         if self._geometry is None:
             return Locations([_UNKNOWN], np.zeros_like(addresses))
         extents, indexes = np.unique(self._geometry.get_extents(addresses), return_inverse=True)
@@ -97,7 +101,10 @@ class LocationTable:
             if location.state != ExtentState.UNKNOWN:
                 old = known.pop(extent, _UNKNOWN)
                 if old.location != location:
-                    old = KnownLocation(location, now)
-                known[extent] = KnownLocation(location, old.since, max(old.queried_at, queried_at))
+                    servers = old.location.servers
+                    departed = {*servers} - {*location.servers}
+                    former = min(departed) if len(location.servers) < len(servers) else NO_SERVER
+                    old = KnownLocation(location, now, former_server=former)
+                known[extent] = old._replace(queried_at=max(old.queried_at, queried_at))
         for extent in list(itertools.islice(known, max(len(known) - _MAX_EXTENTS, 0))):
             del known[extent]

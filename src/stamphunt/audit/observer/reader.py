@@ -26,7 +26,7 @@ logger = logging.getLogger(__name__)
 _CALL_TIMEOUT_SECONDS = 3.0
 _MAX_READ_SECONDS = 0.5  # of one call's thread in the scanner
 _SLOW_CALL_SECONDS = 1.0
-_SILENT_SECONDS = 2.0  # without a reply to any call
+_SILENT_SECONDS = 0.6  # without a reply to any call
 # Of this process, without and with `may_flush`, so that a slow disk takes few of those threads.
 _MAX_CALLS_PER_SERVER = 6, 3
 _MAX_RANGE_BYTES = 1 << 20

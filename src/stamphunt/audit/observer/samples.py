@@ -15,7 +15,7 @@ from stamphunt.judge.heal.records import NO_SERVER, MatchSummary
 from stamphunt.judge.ordering.batch_format import LOOKBACK_RECORDS
 from stamphunt.judge.ordering.entries import decode_entries
 from stamphunt.judge.ordering.rows import concatenate_rows
-from stamphunt.model.arrays import Int64Array, RecordArray, expand_ranges
+from stamphunt.model.arrays import BoolArray, Int64Array, RecordArray, expand_ranges
 from stamphunt.model.fault_log import FaultUpdate
 from stamphunt.model.layout import FILE_SHIFT
 from stamphunt.model.messages import MessageType, decode_message
@@ -56,8 +56,15 @@ class WriteSampler:
     """Reads the log itself, because a silent client host holds the ordering stage up."""
 
     def __init__(
-        self, spec: RunSpec, journal: JournalClient, shard: int, log_position: int
+        self,
+        spec: RunSpec,
+        journal: JournalClient,
+        shard: int,
+        log_position: int,
+        select_missed: Callable[[Int64Array, Int64Array], BoolArray],
     ) -> None:
+        """`select_missed` marks, among addresses with times, the writes to a faulty server."""
+        self._select_missed = select_missed
         workload, layout = spec.scenario.workload, spec.layout
         rate = min(_BLOCKS_PER_SECOND, _BYTES_PER_SECOND / layout.block_size)
         rate *= len(spec.server_names) / max(spec.contract.replica_count, 1)
@@ -128,10 +135,13 @@ class WriteSampler:
         addresses, indexes = np.unique(expand_ranges(entries["address"], counts), return_index=True)
         owners = np.repeat(np.arange(len(entries)), counts)[indexes]
         seconds = max(np.ptp(times) / convert_seconds(1), _MIN_BUDGET_SECONDS)
-        budget = min(self._rate * seconds, _MAX_WRITES_PER_PASS)
-        budget = min(budget, max(min(budget, len(addresses)) * fraction, min_count))
+        limit = min(self._rate * seconds, _MAX_WRITES_PER_PASS)
+        budget = min(limit, max(min(limit, len(addresses)) * fraction, min_count))
         summary = MatchSummary(start, self._log_position, min(float(budget) / len(addresses), 1.0))
         is_sampled = summary.select_sampled(addresses)
+        if not is_sampled.all():  # what a heal must copy has a budget of its own
+            is_missed = self._select_missed(addresses, times[owners]) & ~is_sampled
+            is_sampled[self._random.permutation(np.flatnonzero(is_missed))[: int(limit)]] = True
         is_late = is_sampled & (times[owners] < now - self._window)
         is_skipped = is_late & (np.cumsum(is_late) > _MAX_LATE_WRITES)  # they stay unobserved
         summary = structs.replace(summary, deferred=addresses[is_skipped].tolist())

@@ -19,6 +19,7 @@ _MAX_BLOCKS_PER_PASS = 1024
 _FULL_SAMPLE_WATCHES = 8192
 _READS_PER_WINDOW = 4  # at least, unless a block is overdue and only lacks a read
 _MAX_LATE_HEAL_DELAY = 4 * NANOSECONDS_PER_SECOND
+_MAX_BUSY_DURATION = NANOSECONDS_PER_SECOND
 _MAX_RETRY_DELAY = 60 * NANOSECONDS_PER_SECOND
 
 
@@ -31,6 +32,7 @@ class Watch:
     recorded_at: int = NEVER  # the end of the first read that the rule will get
     unread_since: int = NEVER  # every read since then has left a copy out
     last: BlockObservation | None = None
+    busy_until: int = 0  # a slow scanner is still reading it
     is_matched: bool = False
     is_due: bool = False  # its deadline may have passed
     may_flush: bool = False  # half of its window has passed
@@ -81,7 +83,7 @@ class ReadSchedule:
         for address in sorted((blocks.keys() | violated.keys()) - watches.keys()):
             start = blocks[address].start if address in blocks else 0
             watches[address] = Watch(address, start, recorded_at=0)
-        due = [watch for watch in watches.values() if watch.due_at <= now]
+        due = [watch for watch in watches.values() if max(watch.due_at, watch.busy_until) <= now]
         self._budget_time = max(self._budget_time, now - _MAX_BLOCKS_PER_PASS * _BLOCK_INTERVAL)
 
         def get_priority(watch: Watch) -> tuple[bool, bool, int]:
@@ -99,6 +101,7 @@ class ReadSchedule:
             elif self.schedule_read(watch, now):
                 if watch.is_matched:  # the rule disagrees, as for a write that was refused
                     watch.stamp, watch.is_matched = None, False
+                watch.busy_until = now + _MAX_BUSY_DURATION
                 selected.append(watch)
                 self._budget_time += _BLOCK_INTERVAL
         return selected
@@ -128,6 +131,8 @@ class ReadSchedule:
         if block and _lacks_unversioned_reads(watch, block):
             delay = 0 if watch.is_due else min(delay, window // UNVERSIONED_READ_COUNT)
             self.needs_rapid_passes |= watch.is_due
+        if watch.unread_since < NEVER and not watch.may_flush:
+            delay = min(delay, remaining - window // 2)
         is_parked = not watch.is_due and not self._faulty_servers.isdisjoint(servers)
         watch.due_at = now + min(remaining if is_parked else delay, window // _READS_PER_WINDOW)
         if since == NEVER and watch.unread_since < NEVER:

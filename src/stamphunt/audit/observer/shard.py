@@ -5,6 +5,7 @@ Passes overlap, so a silent scanner, placement query or reference clock delays o
 
 import asyncio
 import contextlib
+import itertools
 from collections import Counter
 from time import monotonic
 from typing import NamedTuple, NoReturn
@@ -98,7 +99,7 @@ class ShardObserver:
         self._schedule = ReadSchedule(checker, convert_seconds(self._interval))
         summarized = checker.state.summarized_log_position
         log_position = int(checker.get_unread_writes()["log_position"].min(initial=summarized))
-        self._sampler = WriteSampler(spec, self._journal, shard, log_position)
+        self._sampler = WriteSampler(spec, self._journal, shard, log_position, self._select_missed)
         self._new_writes: asyncio.Queue[NewWrites] = asyncio.Queue(1)
         self._stored = StoredBlocks(spec)
         self._has_stored_blocks = False
@@ -170,6 +171,24 @@ class ShardObserver:
                 self._wake_up.set()
             await asyncio.sleep(seconds)
 
+    def _select_missed(self, addresses: Int64Array, times: Int64Array) -> BoolArray:
+        """Mark the writes that precede the end of a fault of a last known server."""
+        lookahead, ends = self._schedule.lookahead, dict[int, int]()
+        lookahead.apply_updates(self._sampler.fault_updates)
+        self._sampler.fault_updates = []
+        for heal in lookahead.heals.values():
+            end = heal.fault.end.latest.time if heal.fault.end else NEVER
+            ends |= {server: max(end, ends.get(server, 0)) for server in heal.servers}
+        if not ends:
+            return np.zeros(len(addresses), np.bool_)
+        found = self._locations.get_locations(addresses)
+        extent_ends = [
+            max(ends.get(server, 0) for server in (*item.location.servers, item.former_server))
+            for item in found.extents
+        ]
+        mask: BoolArray = times <= np.array(extent_ends)[found.indexes]
+        return mask
+
     async def _sweep_locations(self) -> NoReturn:
         """Look for missing copies among the stored blocks, starting with some that exist now."""
         layout, replica_count = self._spec.layout, self._spec.contract.replica_count
@@ -222,11 +241,17 @@ class ShardObserver:
         is_waiting = reads.select_waiting()
         # Other blocks are journaled with what has arrived, and once more with the rest.
         is_deferred = is_waiting & (batch.write_times != NEVER)
-        is_unread = is_waiting & (reads.contents == UNREADABLE).all(axis=1)
-        is_deferred[: len(batch.watches)] = is_unread[: len(batch.watches)]
+        is_unread, count = reads.contents == UNREADABLE, len(batch.watches)
+        has_wrong = (~is_unread & (reads.contents != batch.stamps[:, None])).any(axis=1)
+        is_deferred[:count] = (is_waiting & is_unread.all(axis=1))[:count]
+        is_deferred &= ~has_wrong
+        for watch in itertools.compress(batch.watches, ~is_waiting | has_wrong):
+            watch.busy_until = 0
         await self._record_reads(batch, locations, reads, begin, ~is_deferred)
         if is_waiting.any():
             await asyncio.wait(reads.calls)
+            for watch in itertools.compress(batch.watches, is_waiting):
+                watch.busy_until = 0
             await self._record_reads(
                 batch._replace(server_samples={}), locations, reads, begin, is_waiting, True
             )
@@ -360,7 +385,9 @@ class ShardObserver:
         # The sample leaves out what an answering scanner has no time for, unless a copy is wrong.
         is_skipped = reads.is_skipped.any(axis=1) & is_selected & ~is_late
         is_skipped &= ((reads.contents == expected[0]) | (reads.contents == UNREADABLE)).all(axis=1)
-        is_unsampled |= is_skipped & ~is_watched
+        if (is_skipped & ~is_watched).any():
+            is_missed = self._select_missed(addresses, batch.write_times) & ~is_stored
+            is_unsampled |= is_skipped & ~is_watched & ~is_missed
         watches = zip(batch.watches, is_skipped.tolist(), strict=False)
         skipped = [watch.address for watch, flag in watches if flag and watch.may_flush]
         indexes = np.flatnonzero(is_listed & is_selected & ~is_unsampled)
@@ -377,7 +404,7 @@ class ShardObserver:
         blocks, byte_count = [], 0
         columns = indexes, addresses[indexes], reads.contents[indexes], batch.write_times[indexes]
         for index, address, contents, time in zip(*(c.tolist() for c in columns), strict=True):
-            location, since, _ = locations.extents[locations.indexes[index]]
+            location, since, _, former_server = locations.extents[locations.indexes[index]]
             data = reads.invalid_bytes.get(address, {}) if byte_count < _MAX_INVALID_BYTES else {}
             byte_count += sum(map(len, data.values()))
             found = BlockObservation(
@@ -388,7 +415,7 @@ class ShardObserver:
                 since,
                 self._locations.may_move_unseen(location),
                 time,
-                former_servers.get(address, NO_SERVER),
+                former_servers.get(address, former_server),
                 self._locations.get_extent(address),
                 dict(data),
             )

@@ -187,9 +187,11 @@ class HealChecker:
                 heal.record_sample(read.begin, read.end.time, match_count)
 
     def _remove_from_sample(self, address: int, now: int) -> None:
-        """A block stays in it once a read has found it wrong, or nobody has tried one in time."""
+        """A block stays in it if it was wrong, was missed in a fault, or is overdue already."""
         state, block = self.state, self.state.open_blocks.get(address)
         if block and not (block.suspects or block.wrong_reads or block.was_overdue):
+            if block.is_write and self._list_heals(block):
+                return
             remaining = block.compute_deadline(state.faults, self.window, now).remaining
             if remaining >= -compute_resolution(self.window):
                 del state.open_blocks[address]
@@ -264,7 +266,7 @@ class HealChecker:
         if found.address in state.violations.watched:
             self._follow_violation(read, found, history, is_match)
         block = previous = state.open_blocks.get(found.address)
-        if (previous and read.begin < previous.read_at) or (is_match and not previous):
+        if previous.is_outdated(read.begin, is_match) if previous else is_match:
             return
         if previous and is_match:
             previous.record_location(found, position, is_recent=False)
@@ -294,6 +296,8 @@ class HealChecker:
         known_servers = block.location.servers if block.location else ()
         is_continuous = is_unchanged or (is_recent and {*servers} <= {*known_servers})
         block.read_at, block.is_unfenced = read.begin, bool(history.flags)
+        if found.list_read_servers() or is_short:
+            block.copies_read_at = read.begin
         if not block.record_location(found, position, is_recent):
             return
         block.record_shortage(is_short, position, is_continuous)

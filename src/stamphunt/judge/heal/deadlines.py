@@ -177,7 +177,10 @@ class FaultHistory(Struct, dict=True):
         if (bound, servers) not in self._fault_times:
             times, watermark = set(), self._get_end_watermark(servers)
             for fault in self.iterate_faults(servers):
-                begin, bounds = fault.begin.earliest.time, fault.end
+                if bound == Bound.EARLIEST and fault.skipped:
+                    continue
+                begin = (fault.begin.earliest if bound == Bound.LATEST else fault.begin.latest).time
+                bounds = fault.end
                 end = bounds and (bounds.latest if bound == Bound.LATEST else bounds.earliest).time
                 times.add(
                     (

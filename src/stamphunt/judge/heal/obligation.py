@@ -6,15 +6,16 @@ An obligation first collects evidence. `decide_result` weighs it once the faults
 from msgspec import Struct
 
 from stamphunt.clock.machine import NANOSECONDS_PER_SECOND
-from stamphunt.judge.heal.copies import BlockState, WrongCopy
+from stamphunt.judge.heal.copies import BlockState, WrongCopy, classify_copy
 from stamphunt.judge.heal.deadlines import (
     Bound,
     Deadline,
     FaultHistory,
     ServerScope,
     compute_resolution,
+    convert_seconds,
 )
-from stamphunt.judge.heal.records import NO_SERVER, BlockObservation, ReplicaObservation
+from stamphunt.judge.heal.records import NEVER, NO_SERVER, BlockObservation, ReplicaObservation
 from stamphunt.judge.heal.violations import ReplicaViolation
 from stamphunt.model.content import MISSING, ZEROS
 from stamphunt.model.extent_state import ExtentState
@@ -91,11 +92,13 @@ class BlockObligation(Struct, array_like=True):
     wrong_reads: list[SuspectRead] = []
     # By server: the first and the last of the latest reads in a row that found its copy right.
     right_reads: dict[int, tuple[int, int]] = {}
-    was_overdue: bool = False  # a read after the deadline was wrong
     reason: UnobservedReason = UnobservedReason.NOT_READ  # if it ends up UNOBSERVED
     closed_at: int | None = None  # the end of the read that matched, or the next write
     is_overwritten: bool = False
     extent: int = 0
+    copies_read_at: int = 0  # the begin of the last read that returned a copy
+    overdue_at: int = NEVER  # the end of the first wrong read after the deadline
+    has_known_loss: bool = False  # `servers` has the one that no longer lists its copy
 
     @property
     def account(self) -> AccountName:
@@ -105,6 +108,16 @@ class BlockObligation(Struct, array_like=True):
     def was_pending(self) -> bool:
         """Whether a read has found a copy wrong, absent or unreadable."""
         return self.read_at > 0
+
+    @property
+    def was_overdue(self) -> bool:
+        return self.overdue_at < NEVER
+
+    def is_outdated(self, begin: int, is_match: bool) -> bool:
+        """Return whether a later read has replaced the one that began at `begin`."""
+        if is_match:
+            return any(item.read_at > begin for item in self.suspects.values())
+        return begin < self.copies_read_at
 
     def awaits_query(self) -> bool:
         """Return whether only a placement query with the same version is missing for a proof."""
@@ -130,6 +143,7 @@ class BlockObligation(Struct, array_like=True):
             location=self.location,
             located_at=self.located_at,
             read_at=self.read_at,
+            copies_read_at=self.copies_read_at,
             suspects=self.suspects,
             extent=self.extent,
         )
@@ -173,6 +187,7 @@ class BlockObligation(Struct, array_like=True):
             self.suspects[NO_SERVER] = Suspect(MISSING, now, self.read_at)
         if is_short and not self.has_lacked_copy:
             self.has_lacked_copy = True
+            self.has_known_loss = bool(self.location and self.servers != self.location.servers)
             self.start = self.opened_at = self.suspects[NO_SERVER].since
 
     def record_copies(
@@ -228,15 +243,43 @@ class BlockObligation(Struct, array_like=True):
                     return
 
     def compute_deadline(self, faults: FaultHistory, window: int, now: int) -> Deadline:
-        """Return the earliest one. A copy that is not listed may be on a server that is healing."""
-        servers = {*self.servers}
-        for fault in faults.iterate_faults(None) if self.has_lacked_copy else ():
-            end = fault.end.latest.time if fault.end else self.start
-            if fault.begin.earliest.time <= self.start <= end + window:
-                servers.update(fault.servers or ())
-        return faults.compute_deadline(
-            Bound.EARLIEST, self.start, window, tuple(sorted(servers)), now, self.opened_at
+        """Return the earliest one."""
+        deadline = faults.compute_deadline(
+            Bound.EARLIEST,
+            self._compute_start(faults, window),
+            window,
+            self.servers,
+            now,
+            self.opened_at,
         )
+        # Any server with a fault may have lost the copy. Its later faults excuse nothing.
+        is_guessed = self.has_lacked_copy and not self.has_known_loss
+        for fault in faults.iterate_faults(None) if is_guessed else ():
+            end = (
+                fault.end.earliest.time
+                if fault.end
+                else max(faults.get_watermark(None), self.start)
+            )
+            if fault.begin.earliest.time <= self.start <= end + window and not fault.skipped:
+                own_window = convert_seconds(fault.heal_window_seconds)
+                own = faults.compute_deadline(
+                    Bound.EARLIEST, end, own_window, self.servers, now, end
+                )
+                deadline = max(deadline, own)
+        return deadline
+
+    def _compute_start(self, faults: FaultHistory, window: int) -> int:
+        """A later write does not postpone an old stamp, or a misdirected or foreign sector.
+
+        One that was overdue before that write has counted in the previous obligation.
+        """
+        start = self.start
+        for server, item in self.suspects.items():
+            if item.since < start and classify_copy(server, item.content).outlasts_writes:
+                arguments = item.since, window, self.servers, self.start
+                remaining = faults.compute_deadline(Bound.EARLIEST, *arguments).remaining
+                start = item.since if remaining >= -compute_resolution(window) else start
+        return start
 
     def decide_result(
         self, faults: FaultHistory, window: int, is_final: bool = False
@@ -247,7 +290,9 @@ class BlockObligation(Struct, array_like=True):
         now = self.closed_at
         if now is None or (self.wrong_reads and not is_final):
             return None
-        if now <= self.start + window:
+        if now > self.overdue_at + compute_resolution(window):
+            is_timely, is_stalled = False, False
+        elif now <= self._compute_start(faults, window) + window:
             is_timely, is_stalled = True, False
         else:
             remaining, is_stalled = self.compute_deadline(faults, window, now)
@@ -293,7 +338,7 @@ class BlockObligation(Struct, array_like=True):
                     continue
             if read.is_repeated and read.is_located:
                 return read
-            read.is_overdue, self.was_overdue = True, True
+            read.is_overdue, self.overdue_at = True, min(self.overdue_at, read.end)
             self.reason = UnobservedReason.UNCONFIRMED
             if read.is_repeated:
                 self.reason = UnobservedReason.UNKNOWN_LOCATION
