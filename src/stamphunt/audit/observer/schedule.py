@@ -32,6 +32,7 @@ class Watch:
     recorded_at: int = NEVER  # the end of the first read that the rule will get
     unread_since: int = NEVER  # every read since then has left a copy out
     last: BlockObservation | None = None
+    retry_at: int = 0  # it waits until then, unless the rule has a suspect
     busy_until: int = 0  # a slow scanner is still reading it
     is_matched: bool = False
     is_due: bool = False  # its deadline may have passed
@@ -54,7 +55,7 @@ class ReadSchedule:
     def add_write(self, address: int, start: int, stamp: int | None) -> Watch:
         watch = self.watches.setdefault(address, Watch(address, start))
         watch.start, watch.stamp, watch.recorded_at = start, stamp, NEVER
-        watch.due_at, watch.is_matched = 0, False
+        watch.due_at, watch.retry_at, watch.is_matched = 0, 0, False
         return watch
 
     def compute_missed_fraction(self) -> float:
@@ -72,7 +73,7 @@ class ReadSchedule:
             for address, watch in self.watches.items():
                 block = blocks.get(address)
                 if not block or block.has_lacked_copy or not returned.isdisjoint(block.servers):
-                    watch.due_at, watch.is_urgent = 0, True
+                    watch.due_at, watch.retry_at, watch.is_urgent = 0, 0, True
         self._faulty_servers = faulty
         return faulty
 
@@ -98,6 +99,10 @@ class ReadSchedule:
                 del watches[watch.address]
             elif watch.is_matched and not is_judged:
                 watch.due_at = now + self._interval
+            elif watch.retry_at > now and not (
+                (block := blocks.get(watch.address)) and block.suspects
+            ):
+                watch.due_at = min(now + self._checker.window // _READS_PER_WINDOW, watch.retry_at)
             elif self.schedule_read(watch, now):
                 if watch.is_matched:  # the rule disagrees, as for a write that was refused
                     watch.stamp, watch.is_matched = None, False
@@ -137,7 +142,7 @@ class ReadSchedule:
         watch.due_at = now + min(remaining if is_parked else delay, window // _READS_PER_WINDOW)
         if since == NEVER and watch.unread_since < NEVER:
             # Only a slow or silent scanner keeps it open, and retries must not keep that one slow.
-            watch.due_at = max(watch.due_at, now + min(-2 * remaining, _MAX_RETRY_DELAY))
+            watch.retry_at = now + min(-2 * remaining, _MAX_RETRY_DELAY)
         return watch.is_urgent or not is_parked
 
     def record_read(self, watch: Watch, found: BlockObservation, end: int, is_match: bool) -> bool:
@@ -146,6 +151,7 @@ class ReadSchedule:
         watch.recorded_at = end if is_match else min(watch.recorded_at, end)
         watch.unread_since = min(watch.unread_since, end) if UNREADABLE in found.contents else NEVER
         watch.is_matched = is_match
+        watch.retry_at *= watch.unread_since < NEVER
         is_moved = found.location_after not in (None, found.location)
         is_new = watch.is_due and (last is None or last.contents != found.contents)
         watch.is_reread = (is_moved or is_new) and not (is_match or watch.is_reread)

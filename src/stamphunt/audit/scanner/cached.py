@@ -22,6 +22,7 @@ from stamphunt.targets.protocol import (
     ReplicaUnavailableError,
 )
 
+_DIRECT_TIME_SHARE = 0.2  # of `max_seconds`, because such reads come shortly before a deadline
 _MAX_INVALID_BYTES = 128 << 10  # of one reply, apart from its last block
 
 
@@ -29,10 +30,11 @@ def read_cached_blocks(
     layout: Layout, reader: ReplicaReader, request: CachedReadRequest
 ) -> CachedContents:
     """Return the content IDs of the first ranges: as many as `request.max_seconds` allows."""
-    deadline = time.monotonic() + request.max_seconds
     contents, end = np.full(int(request.counts.sum()), MISSING), 0
     invalid_bytes: dict[int, bytes] = {}
     keys = request.keys or [""] * len(request.counts)
+    is_direct = request.may_flush and not has_cached_reads(reader, keys[0])
+    deadline = time.monotonic() + request.max_seconds * (_DIRECT_TIME_SHARE if is_direct else 1)
     for address, count, key in zip(
         request.addresses.tolist(), request.counts.tolist(), keys, strict=True
     ):
