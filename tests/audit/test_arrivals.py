@@ -16,12 +16,13 @@ FIRST = LocatedExtent((0, 1, 2), version=1)
 
 def record_queries(queries, events=(), server_count=5):
     faults = SimpleNamespace(health=ReplicaSetHealth(10, {}), get_time=lambda: seconds)
-    for event in events:
-        faults.health.apply_event(event)
     index = SimpleNamespace(locations={}, tracked_count=1)
     spec = SimpleNamespace(contract=Contract(heal_window=10), server_names="s" * server_count)
     arrivals = CopyArrivals(spec, faults, index)
-    for seconds, location in [(1, FIRST), *queries]:  # noqa: B007
+    for seconds, location in [(1, FIRST), *queries]:
+        for event in events:
+            if event.begin_seconds <= seconds:
+                faults.health.apply_event(event)
         arrivals.record_query([0], [location])
         index.locations[0] = location
     return arrivals
@@ -52,6 +53,11 @@ def test_replacement_has_the_window_of_the_fault_that_cost_its_copy(short_querie
     arrivals = record_queries([*short_queries, (20, LocatedExtent((0, 1, 4)))], [wipe])
     assert arrivals.compute_deadline(0, 4) == 118
     assert arrivals.list_moved_extents(2, 12) == [0]
+
+
+def test_copy_at_the_first_query_may_replace_one_of_a_faulty_server():
+    wipe = create_event(4, 0, 0.5, "wipe_disk", heal_window=100)
+    assert record_queries([], [wipe]).compute_deadline(0, 2) == 100.5
 
 
 def test_shortage_counts_from_the_last_change_of_its_location():

@@ -27,7 +27,7 @@ class CopyArrivals:
         self._contract = spec.contract
         self._server_count = len(spec.server_names)
         self._faults = faults
-        self._first_query_seconds = faults.get_time() if index.locations else math.inf
+        self._first_query = self._describe_first_query() if index.locations else None
         self._arrivals: dict[int, dict[int, LocationChange]] = {}  # by tracked extent and server
         self._shortages: dict[int, tuple[LocatedExtent, LocationChange]] = {}  # by any extent
         for extent, location in index.locations.items():
@@ -38,10 +38,10 @@ class CopyArrivals:
         return is_under_replicated or location.state == ExtentState.LOST
 
     def reset_geometry(self) -> None:
-        self._arrivals, self._shortages, self._first_query_seconds = {}, {}, math.inf
+        self._arrivals, self._shortages, self._first_query = {}, {}, None
 
     def record_query(self, extents: Sequence[int], locations: Sequence[LocatedExtent]) -> None:
-        self._first_query_seconds = min(self._first_query_seconds, self._faults.get_time())
+        self._first_query = self._first_query or self._describe_first_query()
         for extent, location in zip(extents, locations, strict=True):
             previous = self._index.locations.get(extent)
             if location != previous and location.state != ExtentState.UNKNOWN:
@@ -83,10 +83,16 @@ class CopyArrivals:
         may_move = servers is None or len(servers) < self._server_count
         if change is None and not (may_move and has_source):
             return -math.inf
-        seconds, departed = change or (self._first_query_seconds, ())
+        seconds, departed = change or self._first_query or (math.inf, ())
         health, window = self._faults.health, self._contract.heal_window
         deadline = health.compute_deadline(None if change else servers, seconds, window)
         return deadline if departed == () else max(deadline, health.get_heal_deadline(departed))
+
+    def _describe_first_query(self) -> LocationChange:
+        """Any copy may replace one of a server that has not healed yet."""
+        now, health = self._faults.get_time(), self._faults.health
+        servers = range(self._server_count)
+        return LocationChange(now, tuple(x for x in servers if health.get_heal_deadline([x]) > now))
 
     def _record_arrivals(self, extent: int, previous: LocatedExtent, new: LocatedExtent) -> None:
         """Under a new version with the same servers, any copy may have left and returned."""

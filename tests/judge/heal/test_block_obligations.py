@@ -242,6 +242,25 @@ CASES = {
         [read(2, STALE), read(8, ZEROED, MOVED), read(18.1, ZEROED, MOVED)],
         ["violated"],
     ),
+    **{
+        f"replacement_{name}_{result}": (
+            [
+                fault(0.5, 30, 5),
+                *(read(time, ZEROED, **fields) for time in (2, 20, 39, last_seconds)),
+                read(last_seconds + 0.2, RIGHT, **fields),
+            ],
+            [result],
+        )
+        for name, fields, timely_result in (
+            ("of_a_known_server", {"departed_servers": (5,), "located_at": convert_time(1)}, "met"),
+            ("before_the_first_query", {"first_located_at": convert_time(1)}, "not_read"),
+        )
+        for last_seconds, result in ((39.5, timely_result), (40.1, "violated"))
+    },
+    "later_fault_of_a_departed_server": (
+        [fault(5, 30, 5), *read_twice(12, ZEROED, departed_servers=(5,))],
+        ["violated"],
+    ),
     "copy_that_returned_between_two_queries": (
         [read(2, STALE), *read_twice(12, STALE, RETURNED), read(13, RIGHT, RETURNED)],
         ["moved"],

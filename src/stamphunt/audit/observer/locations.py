@@ -10,19 +10,22 @@ import numpy as np
 from stamphunt.audit.observer.clock import ObserverClock
 from stamphunt.judge.heal.records import NO_SERVER
 from stamphunt.model.arrays import Int64Array
-from stamphunt.model.placement import ExtentGeometry, ExtentState, LocatedExtent
+from stamphunt.model.placement import ExtentGeometry, ExtentState, LocatedExtent, Servers
+from stamphunt.model.placement_index import PlacementCursor
 from stamphunt.runtime.shared_call import SharedCall
 from stamphunt.targets.placement_cache import PlacementCache
 from stamphunt.targets.placement_client import PlacementUnavailableError
 
 _MAX_EXTENTS = 1 << 18
+_MAX_DEPARTED_SERVERS = 4
 
 
 class KnownLocation(NamedTuple):
     location: LocatedExtent
     since: int = 0  # the reference time from which every answer was `location`
     queried_at: int = -1  # the local time at which the last fresh query began
-    former_server: int = NO_SERVER  # that was listed before `location`, if that has fewer servers
+    departed: Servers = ()  # the last ones that were listed before `location`
+    first_since: int = 0  # the reference time of the first answer
 
 
 class Locations(NamedTuple):
@@ -51,6 +54,7 @@ class LocationTable:
         self._clock = clock
         self._geometry: ExtentGeometry | None = None
         self._known: dict[int, KnownLocation] = {}  # by extent, the least recently used first
+        self._table_cursor: PlacementCursor | None = None
         self._requested: dict[bool, list[Int64Array]] = {False: [], True: []}
         self._queries = {key: SharedCall(partial(self._run_query, key)) for key in self._requested}
 
@@ -84,12 +88,12 @@ class LocationTable:
             extents = np.unique(geometry.get_extents(addresses))
             locations = await cache.locate_extents(extents, is_fresh)
         except PlacementUnavailableError:
-            if cache.has_table and cache.geometry and cache.geometry == self._geometry:
-                new = sorted({*cache.geometry.get_extents(addresses).tolist()} - self._known.keys())
-                self._record_answers(new, [cache.index.locations[item] for item in new], -1)
             return
         if geometry != self._geometry:
             self._geometry, self._known = geometry, {}
+        if cache.has_table and cache.index.cursor != self._table_cursor:
+            self._table_cursor, table = cache.index.cursor, cache.index.locations
+            self._record_answers(list(table), list(table.values()), -1)
         is_exact = is_fresh and not (cache.has_table and cache.index.is_sample)
         self._record_answers(extents.tolist(), locations, begin if is_exact else -1)
 
@@ -101,10 +105,12 @@ class LocationTable:
             if location.state != ExtentState.UNKNOWN:
                 old = known.pop(extent, _UNKNOWN)
                 if old.location != location:
-                    servers = old.location.servers
-                    departed = {*servers} - {*location.servers}
-                    former = min(departed) if len(location.servers) < len(servers) else NO_SERVER
-                    old = KnownLocation(location, now, former_server=former)
+                    departed = dict.fromkeys((*old.departed, *old.location.servers))
+                    servers = tuple(item for item in departed if item not in location.servers)
+                    first_since = old.first_since or now
+                    old = KnownLocation(
+                        location, now, -1, servers[-_MAX_DEPARTED_SERVERS:], first_since
+                    )
                 known[extent] = old._replace(queried_at=max(old.queried_at, queried_at))
         for extent in list(itertools.islice(known, max(len(known) - _MAX_EXTENTS, 0))):
             del known[extent]

@@ -183,7 +183,7 @@ class ShardObserver:
             return np.zeros(len(addresses), np.bool_)
         found = self._locations.get_locations(addresses)
         extent_ends = [
-            max(ends.get(server, 0) for server in (*item.location.servers, item.former_server))
+            max([0, *(ends.get(server, 0) for server in item.location.servers + item.departed)])
             for item in found.extents
         ]
         mask: BoolArray = times <= np.array(extent_ends)[found.indexes]
@@ -404,7 +404,7 @@ class ShardObserver:
         blocks, byte_count = [], 0
         columns = indexes, addresses[indexes], reads.contents[indexes], batch.write_times[indexes]
         for index, address, contents, time in zip(*(c.tolist() for c in columns), strict=True):
-            location, since, _, former_server = locations.extents[locations.indexes[index]]
+            location, since, _, departed, first_since = locations.extents[locations.indexes[index]]
             data = reads.invalid_bytes.get(address, {}) if byte_count < _MAX_INVALID_BYTES else {}
             byte_count += sum(map(len, data.values()))
             found = BlockObservation(
@@ -415,9 +415,11 @@ class ShardObserver:
                 since,
                 self._locations.may_move_unseen(location),
                 time,
-                former_servers.get(address, former_server),
+                former_servers.get(address, NO_SERVER),
                 self._locations.get_extent(address),
                 dict(data),
+                departed,
+                first_since * (len(location.servers) < len(self._spec.server_names)),
             )
             blocks.append(found)
             watch = schedule.watches.get(address)

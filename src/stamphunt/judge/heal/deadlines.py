@@ -113,6 +113,29 @@ class FaultHistory(Struct, dict=True):
                 end, is_stalled = max((end, is_stalled), extended)
         return Deadline(end - self._convert_time(now, bound), is_stalled)
 
+    def compute_replacement_deadline(
+        self,
+        bound: Bound,
+        former_servers: ServerScope,
+        lost_at: int,
+        servers: ServerScope,
+        now: int,
+    ) -> Deadline | None:
+        """Return the deadline of a copy that replaces one on faulty `former_servers`.
+
+        Only their faults that began by `lost_at` count, and the stalls of `servers`.
+        """
+        times = self._list_fault_times(bound, former_servers) if former_servers != () else []
+        ends = {
+            window: end
+            for _, end, window in sorted((x for x in times if x[0] <= lost_at), key=itemgetter(1))
+        }
+        deadlines = (
+            self._extend_window(bound, end, key, servers, now) for key, end in ends.items()
+        )
+        end, is_stalled = max(deadlines, default=(None, False))
+        return None if end is None else Deadline(end - self._convert_time(now, bound), is_stalled)
+
     def compute_heal_duration(self, start: int, servers: ServerScope, now: int) -> int:
         """Return the time until `now` from `start`, or from a later end of a fault of `servers`."""
         ends = (end for _, end, _ in self._list_fault_times(Bound.LATEST, servers) if end <= now)

@@ -13,7 +13,6 @@ from stamphunt.judge.heal.deadlines import (
     FaultHistory,
     ServerScope,
     compute_resolution,
-    convert_seconds,
 )
 from stamphunt.judge.heal.records import NEVER, NO_SERVER, BlockObservation, ReplicaObservation
 from stamphunt.judge.heal.violations import ReplicaViolation
@@ -99,6 +98,8 @@ class BlockObligation(Struct, array_like=True):
     copies_read_at: int = 0  # the begin of the last read that returned a copy
     overdue_at: int = NEVER  # the end of the first wrong read after the deadline
     has_known_loss: bool = False  # `servers` has the one that no longer lists its copy
+    departed_servers: tuple[int, ...] = ()  # these two are as in BlockObservation
+    first_located_at: int = 0
 
     @property
     def account(self) -> AccountName:
@@ -146,6 +147,8 @@ class BlockObligation(Struct, array_like=True):
             copies_read_at=self.copies_read_at,
             suspects=self.suspects,
             extent=self.extent,
+            departed_servers=self.departed_servers,
+            first_located_at=self.first_located_at,
         )
 
     def record_location(self, block: BlockObservation, position: int, is_recent: bool) -> bool:
@@ -161,6 +164,9 @@ class BlockObligation(Struct, array_like=True):
         if location.state == ExtentState.UNKNOWN:
             self.reason = UnobservedReason.UNKNOWN_LOCATION
             return False
+        self.departed_servers = block.departed_servers or self.departed_servers
+        if self.location is None:
+            self.first_located_at = block.first_located_at
         if location != self.location:
             self.located_at = position if is_moved or self.location else block.located_at
             if self.location and self.reason != UnobservedReason.FAULT_ON_OTHER_SERVER:
@@ -252,21 +258,13 @@ class BlockObligation(Struct, array_like=True):
             now,
             self.opened_at,
         )
-        # Any server with a fault may have lost the copy. Its later faults excuse nothing.
-        is_guessed = self.has_lacked_copy and not self.has_known_loss
-        for fault in faults.iterate_faults(None) if is_guessed else ():
-            end = (
-                fault.end.earliest.time
-                if fault.end
-                else max(faults.get_watermark(None), self.start)
-            )
-            if fault.begin.earliest.time <= self.start <= end + window and not fault.skipped:
-                own_window = convert_seconds(fault.heal_window_seconds)
-                own = faults.compute_deadline(
-                    Bound.EARLIEST, end, own_window, self.servers, now, end
-                )
-                deadline = max(deadline, own)
-        return deadline
+        former_servers: ServerScope = self.departed_servers
+        if self.has_lacked_copy and not (self.has_known_loss or former_servers):
+            former_servers = None  # any server with a fault may have lost the copy
+        lost_at = self.start if self.has_lacked_copy else self.located_at
+        arguments = former_servers, lost_at, self.servers, now
+        replacement = faults.compute_replacement_deadline(Bound.EARLIEST, *arguments)
+        return max(deadline, replacement or deadline)
 
     def _compute_start(self, faults: FaultHistory, window: int) -> int:
         """A later write does not postpone an old stamp, or a misdirected or foreign sector.
@@ -331,7 +329,7 @@ class BlockObligation(Struct, array_like=True):
         remaining: list[SuspectRead] = []
         for index, read in enumerate(self.wrong_reads):
             if not read.is_overdue:
-                if faults.get_watermark(self._get_scope(read)) < read.end:
+                if self._get_watermark(read, faults) < read.end:
                     remaining += self.wrong_reads[index:]
                     break
                 if not self._is_overdue(read, faults, window):
@@ -351,9 +349,20 @@ class BlockObligation(Struct, array_like=True):
         """The store does not say where it will put a missing copy."""
         return None if read.server == NO_SERVER else self.servers
 
+    def _get_watermark(self, read: SuspectRead, faults: FaultHistory) -> int:
+        scope = self._get_scope(read)
+        return faults.get_watermark(scope and scope + self.departed_servers)
+
     def _is_overdue(self, read: SuspectRead, faults: FaultHistory, window: int) -> bool:
         scope = self._get_scope(read)
         deadline = faults.compute_deadline(Bound.LATEST, read.since, window, scope, read.end)
+        # A new copy has the deadline of the fault that cost its predecessor.
+        losses: list[tuple[ServerScope, int]] = [(self.departed_servers, self.located_at)]
+        if read.content <= ZEROS and self.first_located_at:
+            losses.append((None, self.first_located_at))
+        for loss in losses:
+            replacement = faults.compute_replacement_deadline(Bound.LATEST, *loss, scope, read.end)
+            deadline = max(deadline, replacement or deadline)
         is_overdue = deadline.remaining + read.end - read.begin <= 0
         if scope is None and not is_overdue:
             self.reason = UnobservedReason.FAULT_ON_OTHER_SERVER
