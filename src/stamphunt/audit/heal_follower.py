@@ -241,10 +241,7 @@ class HealFollower:
         wrong = [item for item in violations if not item.lacks_copy]
         await report_wrong_copies(self._environment.reporter, self._spec.layout, wrong, is_healed)
         if is_healed:
-            durations = {item.found.extent: item.heal_duration or 0 for item in shortages}
-            await self._missing_copies.report_late_heals(
-                {extent: value / NANOSECONDS_PER_SECOND for extent, value in durations.items()}
-            )
+            await self._missing_copies.report_late_heals(shortages)
         else:
             await self._missing_copies.report_shortages(shortages)
 

@@ -8,6 +8,7 @@ from stamphunt.audit.locator import Locator
 from stamphunt.audit.scheduler.acknowledged import AcknowledgedBlock, find_acknowledged_blocks
 from stamphunt.audit.scope import Geometry, Ranges, Scope
 from stamphunt.audit.worker.judges import Judges
+from stamphunt.clock.machine import NANOSECONDS_PER_SECOND
 from stamphunt.findings.table import AuditStage
 from stamphunt.judge.heal.violations import ReplicaViolation
 from stamphunt.model.findings import Finding, FindingKind
@@ -22,6 +23,7 @@ class MissingCopyReporter:
         self._locator = locator
         self._reporter = reporter
         self._findings: dict[int, Finding] = {}  # by extent, until its late heal
+        self._healed_times: dict[int, int] = {}  # by extent
         self._stages: dict[int, AuditStage] = {}  # of their last reports
 
     async def report_shortages(self, violations: list[ReplicaViolation]) -> None:
@@ -29,7 +31,11 @@ class MissingCopyReporter:
 
         Each stage reports it again, because the manifest has only what the last one found.
         """
-        by_extent = {item.found.extent: item for item in violations}
+        by_extent = {
+            item.found.extent: item
+            for item in violations
+            if item.since >= self._healed_times.get(item.found.extent, 0)
+        }
         stage = self._reporter.get_audit_stage()
         repeated = [key for key in by_extent if self._stages.get(key, stage) != stage]
         await self._reporter.report_findings([self._findings[key] for key in repeated])
@@ -51,7 +57,12 @@ class MissingCopyReporter:
         self._findings |= findings
         self._stages |= dict.fromkeys(findings, stage)
 
-    async def report_late_heals(self, seconds_by_extent: dict[int, float]) -> None:
+    async def report_late_heals(self, violations: list[ReplicaViolation]) -> None:
+        by_extent = {item.found.extent: item for item in violations}
+        seconds_by_extent = {
+            extent: (item.heal_duration or 0) / NANOSECONDS_PER_SECOND
+            for extent, item in by_extent.items()
+        }
         findings = [
             structs.replace(
                 finding,
@@ -63,8 +74,9 @@ class MissingCopyReporter:
             if (finding := self._findings.get(extent))
         ]
         await self._reporter.report_findings(findings)
-        for extent in seconds_by_extent:
-            self._findings.pop(extent, None)
+        for extent, violation in by_extent.items():
+            if self._findings.pop(extent, None):
+                self._healed_times[extent] = violation.healed_at
             self._stages.pop(extent, None)
 
     def _create_finding(
@@ -78,6 +90,7 @@ class MissingCopyReporter:
             f"After the heal window, the store lists {copies if servers else 'no valid copy'} of "
             f"the extent with the blocks {first:,} to {last:,}, which holds acknowledged data."
         )
+        departed = tuple(sorted({*violation.servers, *violation.found.departed_servers[-1:]}))
         return self._reporter.create_under_replication_finding(
-            block.address, block.stamps, servers, violation.servers, summary
+            block.address, block.stamps, servers, departed, summary
         )

@@ -351,7 +351,9 @@ class HealChecker:
         elif is_written or (is_match and read.begin > violation.position):
             scope = None if violation.lacks_copy else violation.servers
             duration = faults.compute_heal_duration(violation.since, scope, read.end.time)
-            self.state.violations.end_watch(found.address, None if is_written else duration)
+            self.state.violations.end_watch(
+                found.address, None if is_written else duration, read.end.time
+            )
             for heal in filter(None, map(self.state.fault_heals.get, violation.fault_ids)):
                 heal.unhealed_count -= 1
                 if not is_written:

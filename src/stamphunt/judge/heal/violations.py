@@ -33,6 +33,7 @@ class ReplicaViolation(Struct, frozen=True, array_like=True):
     fault_ids: tuple[str, ...] = ()  # whose heals it violates
     is_watched: bool = False  # it is read again, and can still become a late heal
     heal_duration: int | None = None  # of a late heal
+    healed_at: int = 0
     sequence: int = 0  # of its last change
 
     @property
@@ -77,10 +78,10 @@ class ViolationTable(Struct):
             self.watched.pop(dropped.found.address, None)
             self.first_sequence = dropped.sequence + 1
 
-    def end_watch(self, address: int, heal_duration: int | None = None) -> None:
+    def end_watch(self, address: int, heal_duration: int | None = None, now: int = 0) -> None:
         violation = self.by_address[address]
         self._set_violation(
-            structs.replace(violation, is_watched=False, heal_duration=heal_duration)
+            structs.replace(violation, is_watched=False, heal_duration=heal_duration, healed_at=now)
         )
 
     def list_changes(self, first_sequence: int) -> list[ReplicaViolation]:
