@@ -52,6 +52,14 @@ def test_first_update_of_a_coordinator_ends_the_faults_that_it_does_not_know():
     assert list(table.open_faults) == ["saved"]
 
 
+def test_fault_whose_end_a_successor_cannot_bound_ends_after_its_known_begin():
+    table = FaultTable()
+    apply_update(table, 6, create_fault("a", (5, 6)))
+    assert apply_update(table, 9, create_fault("a", (0, 9), (0, 9)), is_first=True) == [
+        create_fault("a", (5, 9), (5, 9))
+    ]
+
+
 def test_stall_is_returned_each_time_that_it_grows():
     table = FaultTable()
     for end in (2, 3):

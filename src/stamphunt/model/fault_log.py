@@ -121,7 +121,9 @@ class FaultTable(Struct):
         if known := self.open_faults.pop(fault.id, None):  # a successor does not know its begin
             earliest = known.begin.earliest
             fault = structs.replace(
-                fault, begin=TimeBounds(earliest, max(earliest, fault.begin.latest))
+                fault,
+                begin=_raise_bounds(TimeBounds(earliest, fault.begin.latest), earliest),
+                end=fault.end and _raise_bounds(fault.end, earliest),
             )
         if fault.end is None:
             self.open_faults[fault.id] = fault
@@ -130,3 +132,7 @@ class FaultTable(Struct):
             if len(self.ended_ids) > _MAX_ENDED_IDS:
                 del self.ended_ids[next(iter(self.ended_ids))]
         return fault
+
+
+def _raise_bounds(bounds: TimeBounds, minimum: Instant) -> TimeBounds:
+    return TimeBounds(max(bounds.earliest, minimum), max(bounds.latest, minimum))
