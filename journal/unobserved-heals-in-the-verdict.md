@@ -19,6 +19,13 @@ checker was blind passed. The limit on one machine's stalled time had the opposi
 Partitions of the coordinator of 2.5, 8, 14 and 28 s and a pause of 8 s, in one run on 13 network namespaces, opened no fault of a
 server and left none of 7,887 sampled writes unobserved.
 
+A successor of the coordinator without a saved clock sample logged an earliest end of 0, and a timely heal was unobserved. The log now
+raises it to the fault's known begin.
+
+**Open.** A killed node on a server's machine is an `unreachable` fault, which explained 21 of 35 missed late heals in an independent test.
+Leaving such faults out of the earliest deadline would make every real outage `inconclusive`. A refused connection with an unchanged boot
+ID could be logged as a stall instead, but nobody watches the server's process meanwhile, so that risks false findings.
+
 ## The price
 
 A run with under 100 faults cannot pass with one unobserved heal. Of 64 generated cases with a window of 1 s, 18 had no damage, and 9
