@@ -47,12 +47,6 @@ The control has the replay disabled. `check` gave the same accounts as the run i
 | No fault of the store | 753, 5 | 637, 148 |
 | A killed server | 805, 13 | 686, 155 |
 
-## Not done
-
-Under `linearizable`, the read-back is still a third judge: an unknown write that only it returns, and that is then reverted, passes.
-Journaling its reply as a read without times would be unsound, because that places the read at the append, after any write in between.
-It needs the interval of its two generations, which a correction can carry.
-
 ## Cost
 
 CPU seconds from the host's return to the end of the log, with a replay from position 0, three runs each, on a busy machine.

@@ -417,6 +417,7 @@ async def start_cluster(
     prefill_fraction=0.5,
     heal_window=0.1,
     compare_replicas=True,
+    consistency="regular",
     store_type=DirectoryStore,
     workload=None,
     **audit_settings,
@@ -441,6 +442,7 @@ async def start_cluster(
         [f"{role}-{index}" for role, count in counts.items() for index in range(count)],
         scenario,
         Contract(
+            consistency=consistency,
             heal_window=heal_window,
             late_write_window=heal_window,
             compare_replicas=compare_replicas,

@@ -18,9 +18,19 @@ from stamphunt.judge.results import (
     JudgeCounts,
     LastRead,
     Note,
+    ReadBackReplies,
     concatenate_states,
 )
-from stamphunt.judge.rule import batch, cache, checkpoint, dispatch, invariants, prefill, versions
+from stamphunt.judge.rule import (
+    batch,
+    cache,
+    checkpoint,
+    dispatch,
+    invariants,
+    prefill,
+    read_back,
+    versions,
+)
 from stamphunt.judge.rule import heap as h
 from stamphunt.judge.rule.classifier import Classifier, Subject
 from stamphunt.judge.rule.state import JudgeState
@@ -135,6 +145,19 @@ class Judge(FailureGuard):
         if len(records):
             self.position = positions.item(-1) + 1
         return events
+
+    def apply_read_back(self, replies: ReadBackReplies) -> None:
+        """Mark the unknown writes in `replies` as read. It takes two positions."""
+        state = self._state
+        if not self.history_lost:
+            records = read_back.create_reads(state, replies)
+            positions = self.position + np.repeat([0, 1], len(records) // 2)
+            read_count, index = state.heap.item(h.READS_JUDGED), 0
+            while index < len(records):
+                index += self._apply_batch(records[index:], positions[index:], [])
+                state.flush_tombstones()
+            state.heap[h.READS_JUDGED] = read_count
+        self.position += 2
 
     def advance_position(self, position: int) -> None:
         """State that no further record precedes `position`. A smaller one has no effect."""

@@ -58,6 +58,14 @@ class LastRead(Struct, array_like=True):
     content: int = 0  # the stamp that it returned
 
 
+class ReadBackReplies(Struct, array_like=True):
+    """The stamps that reads returned which began after `start_position`. It is stored."""
+
+    start_position: int
+    addresses: list[int]  # distinct
+    stamps: list[int]
+
+
 class MixedRead(Struct, array_like=True):
     """The first read whose legal mix contained a part of the unacknowledged write `stamp`."""
 

@@ -1,7 +1,7 @@
 """Structured values in a shard's log: a MESSAGE record, and MessagePack as its payload.
 
-The ordering stage puts a message after everything that precedes it in the log. The block rule, the
-operation index and `export` skip it. Like every append, a message may be in the log twice.
+The ordering stage puts a message after everything that precedes it in the log. The operation
+index and `export` skip it. Like every append, a message may be in the log twice.
 """
 
 from enum import IntEnum
@@ -31,6 +31,7 @@ class MessageType(IntEnum):
     OBSERVATION_PERIOD = 2  # these two are in `judge.heal.records`
     OBSERVATION = 3
     AUDIT_VIOLATIONS = 4  # a list of `judge.heal.violations.ReplicaViolation`
+    READ_BACK_REPLIES = 5  # `judge.results.ReadBackReplies`
 
 
 class Message(NamedTuple):

@@ -17,6 +17,7 @@ from stamphunt.audit.worker.observation import (
     count_excused_replies,
     select_wrong_replies,
 )
+from stamphunt.audit.worker.replies import journal_replies
 from stamphunt.judge.results import BlockStates
 from stamphunt.model.accounting import UncheckedReason
 from stamphunt.model.content import is_piece
@@ -46,6 +47,9 @@ async def judge_late_reads(
             return
         judges, start_positions = environment.judges, [read.start_position] * len(end_positions)
         history = await judges.get_history(read.addresses, start_positions, end_positions)
+        # The completion of a piece guesses a stamp, so only whole blocks are journaled.
+        replies = Observation([read.contents], [{}], history, end_positions, True)
+        await journal_replies(context, judges, replies, start_positions)
         _complete_pieces(context.spec.layout, read, history.states)
         found = Observation([read.contents], [read.invalid_bytes], history, end_positions, True)
         if (is_wrong := select_wrong_replies(context.spec.layout, found)).any():

@@ -19,10 +19,11 @@ from stamphunt.audit.worker.descent import find_differing_leaves
 from stamphunt.audit.worker.judges import Judges, TrafficCounter
 from stamphunt.audit.worker.observation import Observation, select_repeated_damage
 from stamphunt.audit.worker.protocol import ComparisonRequest, ComparisonResult
+from stamphunt.audit.worker.replies import journal_replies
 from stamphunt.audit.worker.sources import BlockContents, Source, SourceGroup, create_handle
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.content import MISSING, ZEROS
-from stamphunt.model.layout import Layout
+from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.tasks import gather_results
 from stamphunt.transport.method import Method
 
@@ -50,7 +51,7 @@ class JudgeSlots:
 
 @dataclass
 class Comparison:
-    layout: Layout
+    context: NodeContext
     judges: Judges
     judge_slots: JudgeSlots
     group: SourceGroup
@@ -84,6 +85,8 @@ class Comparison:
         if not len(addresses):
             return result
         first = await self._create_observation(addresses, found, end_positions)
+        if plan.is_read_back:
+            await journal_replies(self.context, self.judges, first, request.start_positions)
         # A block that a file defect kept from being read is covered by that finding.
         is_returned = ~np.isin(first.contents[0], list(found.file_defects.values()))
         if not request.returns_all_blocks:
@@ -123,7 +126,7 @@ class Comparison:
         key = secrets.randbits(63), secrets.randbits(63)
         root = Ranges(scope.ranges.starts[:1], scope.ranges.ends[-1:])
         handles = [create_handle(slot * len(judges.shards) + shard) for shard in judges.shards]
-        scopes = scope.split_by_shard(self.layout)
+        scopes = scope.split_by_shard(self.context.spec.layout)
         expected = await gather_results(
             judges.call(
                 shard,

@@ -39,6 +39,7 @@ class Judges:
     def __init__(self, layout: Layout, history: HistoryClient) -> None:
         self._layout = layout
         self._history = history
+        self.append_records = history.append_records
         self._take_generation_once = SharedCall(history.take_generation)
         self._reached_positions = [0] * layout.shard_count
         self._wait_lock = asyncio.Lock()

@@ -44,7 +44,7 @@ class AuditWorker:
     ) -> Coroutine[Any, Any, ComparisonStatus]:
         statistics = ReadStatistics()
         comparison = Comparison(
-            self._context.spec.layout,
+            self._context,
             self._judges,
             self._judge_slots,
             SourceGroup(self._context, request.plan, statistics, handle.slot),

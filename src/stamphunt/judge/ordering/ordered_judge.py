@@ -11,9 +11,9 @@ from stamphunt.judge.judge import Judge
 from stamphunt.judge.ordering.sorting import OrderedRecords
 from stamphunt.judge.ordering.stage import OrderingStage
 from stamphunt.judge.protocol import OrderingStatus
-from stamphunt.judge.results import Event, JudgeCounts, Note
+from stamphunt.judge.results import Event, JudgeCounts, Note, ReadBackReplies
 from stamphunt.model.arrays import Int64Array, RecordArray
-from stamphunt.model.messages import Message, count_message_records, decode_message
+from stamphunt.model.messages import Message, MessageType, count_message_records, decode_message
 from stamphunt.model.records import RecordKind
 
 # A violation costs as much as hundreds of legal blocks, so the size of a slice follows the time
@@ -147,5 +147,7 @@ class OrderedJudge:
     def _apply_message(self, message: Message) -> list[Event]:
         self.judge.advance_position(message.position)
         events = [event for consume in self.message_consumers for event in consume(message)]
+        if message.message_type == MessageType.READ_BACK_REPLIES:
+            self.judge.apply_read_back(message.decode_value(ReadBackReplies))
         self.judge.advance_position(message.position + count_message_records(message))
         return events
