@@ -22,9 +22,7 @@ server and left none of 7,887 sampled writes unobserved.
 A successor of the coordinator without a saved clock sample logged an earliest end of 0, and a timely heal was unobserved. The log now
 raises it to the fault's known begin.
 
-**Open.** A killed node on a server's machine is an `unreachable` fault, which explained 21 of 35 missed late heals in an independent test.
-Leaving such faults out of the earliest deadline would make every real outage `inconclusive`. A refused connection with an unchanged boot
-ID could be logged as a stall instead, but nobody watches the server's process meanwhile, so that risks false findings.
+A killed node on a server's machine is an `unreachable` fault. [The switch](heal-switch.md) says how the rule treats it.
 
 ## The price
 

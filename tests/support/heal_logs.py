@@ -101,6 +101,7 @@ class HealLog:
             window,
             TimeBounds(self.get_instant(begin), self.get_instant(begin + begin_slack)),
             end and TimeBounds(self.get_instant(end), self.get_instant(end + slack)),
+            planned=action != "unreachable",
             skipped=skipped,
         )
         self.update(end or begin, [interval], watermark_seconds=begin)

@@ -19,8 +19,10 @@ from stamphunt.audit.recovery import RecoveryTracker
 from stamphunt.audit.scheduler.environment import AuditEnvironment, visit_readable_extents
 from stamphunt.audit.scope import ADDRESS_LIMIT, Ranges, merge_addresses
 from stamphunt.audit.worker.protocol import BatchLimits, ComparisonRequest
+from stamphunt.model.accounting import UncheckedReason
 from stamphunt.model.arrays import Int64Array
 from stamphunt.model.placement import ExtentState
+from stamphunt.runtime.exemptions import count_exemption
 from stamphunt.targets.extents import EXTENTS_PER_QUERY
 from stamphunt.transport.method import RpcError
 
@@ -50,6 +52,7 @@ class _ScrubResult(NamedTuple):
 class _OverdueBudget:
     byte_count: int = _MAX_OVERDUE_BYTES
     seconds: float = _MAX_OVERDUE_SECONDS
+    has_flood: bool = False  # of differences, which ends the comparison too
 
 
 class Scrubber:
@@ -116,6 +119,8 @@ class Scrubber:
         except RpcError as error:
             logger.info("cannot compare the data of server=%d: %s", server, error)
         else:
+            is_cut = budget.byte_count <= 0 and not budget.has_flood
+            count_exemption(self._environment.context, UncheckedReason.RECHECK_LIMIT, int(is_cut))
             await self._heals.wait_for_suspects()
             self._recoveries.record_comparison(server, begin_seconds)
 
@@ -141,6 +146,7 @@ class Scrubber:
                     if is_overdue:
                         budget.byte_count -= batch_bytes
                         budget.seconds -= self._faults.get_time() - now
+                        budget.has_flood = not is_healed
                         budget.byte_count *= is_healed and budget.seconds > 0
                     cursor, batch_bytes = batch.end, min(4 * batch_bytes, _MAX_BATCH_BYTES)
                     continue

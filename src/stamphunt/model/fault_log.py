@@ -43,6 +43,11 @@ class FaultInterval(Struct, frozen=True, array_like=True):
     confirmed: bool = False
     skipped: bool = False
 
+    @property
+    def is_assumed(self) -> bool:
+        """Whether only the silence of an agent suggests it. The store may have had no outage."""
+        return self.action == "unreachable" and not self.planned
+
     def affects_servers(self, servers: Collection[int]) -> bool:
         return self.servers is None or any(server in servers for server in self.servers)
 

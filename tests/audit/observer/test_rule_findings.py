@@ -1,12 +1,14 @@
 """From a wrong copy to its finding, with real observers. The damage lasts until it is reported."""
 
 import asyncio
+import functools
 import itertools
 import os
 
 import pytest
 from msgspec import structs
 
+from stamphunt.audit import scrub
 from stamphunt.audit.evidence.reporter import Reporter
 from stamphunt.audit.observer import shard
 from stamphunt.findings.ledger import FindingLedger
@@ -15,6 +17,7 @@ from stamphunt.model.content import PREFILL_STAMP
 from stamphunt.model.layout import make_address
 from stamphunt.model.records import RecordKind
 from stamphunt.model.scenario import Waiver
+from stamphunt.runtime.exemptions import ExemptionCounter
 from tests.audit.scheduler.test_moving_extents import CHUNKS, THREE_SETS, assert_complete
 from tests.support.audit import start_cluster
 from tests.support.fault_simulation import create_event
@@ -249,7 +252,9 @@ async def test_scrub_of_a_sparse_store_sees_blocks_written_after_its_first_pass(
 
 async def test_blocks_of_a_wiped_server_are_compared_after_its_deadline(tmp_path, monkeypatch):
     monkeypatch.setattr(shard, "_INITIAL_BLOCKS", 0)  # so that only the scrub reads these blocks
-    monkeypatch.setattr("stamphunt.audit.scrub._MAX_OVERDUE_SECONDS", 1000)
+    monkeypatch.setattr(
+        scrub, "_OverdueBudget", functools.partial(scrub._OverdueBudget, seconds=1e3)
+    )
     options = {"file_blocks": 4096, "prefill_fraction": 1.0, "heal_window": 0.01, "scrub_rate": 0}
     async with start_cluster(tmp_path, **options) as cluster:
         await start_observers(cluster)
@@ -258,6 +263,19 @@ async def test_blocks_of_a_wiped_server_are_compared_after_its_deadline(tmp_path
             cluster.store.write_bytes(1, address, bytes(4096))
         cluster.faults.end_faults()
         await wait_for_findings(cluster, [("replica_mismatch", item, [1]) for item in addresses])
+
+
+async def test_comparison_of_a_wiped_server_that_reaches_its_limit_is_counted(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(scrub, "_OverdueBudget", functools.partial(scrub._OverdueBudget, 1))
+    options = {"file_blocks": 4096, "prefill_fraction": 1.0, "heal_window": 0.0, "scrub_rate": 0}
+    async with start_cluster(tmp_path, **options) as cluster:
+        await start_observers(cluster)
+        cluster.faults.begin_fault(1, action="wipe_disk")
+        cluster.faults.end_faults()
+        counts = await wait_until(ExemptionCounter(cluster.context).load_totals)
+    assert counts == {"recheck_limit": 1}
 
 
 @pytest.mark.parametrize("is_restored", [False, True])

@@ -399,6 +399,13 @@ def test_result_of_a_missing_copy(name):
     assert run_steps(steps, "missing_copies") == dict.fromkeys(expected, 1)
 
 
+def test_missing_copy_that_is_not_due_at_the_end_is_left_to_the_final_audit():
+    log = HealLog()
+    log.write(1)
+    log.read(2, RIGHT[:2], SHORT)
+    assert log.finish(5) == {}
+
+
 def test_block_without_data_needs_no_copies():
     log = HealLog()
     log.set_state(0, [ZEROS])

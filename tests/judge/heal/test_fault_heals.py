@@ -98,6 +98,31 @@ def test_new_fault_supersedes_only_a_heal_that_needed_its_time(seconds, expected
     assert log.finish()["heals"] == expected
 
 
+@pytest.mark.parametrize(("seconds", "result"), [(15.2, "met"), (21, "not_read")])
+def test_silent_agent_of_a_peer_makes_no_late_heal_met_or_violated(seconds, result):
+    log = create_log_with_a_missed_write()
+    log.fault(10, 12, server=1, action="unreachable")
+    log.observe(13, server_samples={1: 0})
+    for time, contents in (seconds - 0.1, STALE), (seconds, RIGHT):
+        log.read(time, contents)
+    counts = log.finish()
+    assert counts["sampled_writes"] == {result: 1} and result in counts["heals"]
+
+
+def test_write_during_an_outage_of_a_machine_is_due_after_it():
+    log = HealLog()
+    log.write(2)
+    log.fault(1, 20, action="unreachable", begin_slack=5)
+    log.read(29, RIGHT)
+    assert log.finish()["sampled_writes"] == {"met": 1}
+
+
+def test_assumed_outage_at_an_unknown_time_is_no_obligation():
+    log = HealLog()
+    log.fault(1, 1, action="unreachable", slack=60)
+    assert log.finish() == {}
+
+
 def test_fault_is_decided_during_the_run_and_then_forgotten():
     log = create_log_with_a_missed_write()
     log.read(6, RIGHT)

@@ -4,7 +4,7 @@ from msgspec import msgpack
 
 from stamphunt.judge.heal.checker import HealChecker
 from stamphunt.judge.heal.deadlines import FaultHistory
-from stamphunt.judge.heal.fault_heals import FaultHeal
+from stamphunt.judge.heal.fault_heals import FaultHeal, has_heal
 from stamphunt.model.fault_log import FaultUpdate
 
 
@@ -38,6 +38,4 @@ class FaultLookahead:
         for update in updates if self._faults else ():
             self.faults.apply_update(update)
         intervals = (item for update in pending for item in update.intervals)
-        self._heals = {
-            x.id: FaultHeal(x) for x in intervals if x.role == "server" and not x.skipped
-        }
+        self._heals = {x.id: FaultHeal(x) for x in intervals if x.role == "server" and has_heal(x)}

@@ -22,7 +22,7 @@ from stamphunt.judge.heal.deadlines import (
     compute_retention,
     convert_seconds,
 )
-from stamphunt.judge.heal.fault_heals import FaultHeal, list_initial_faults
+from stamphunt.judge.heal.fault_heals import FaultHeal, has_heal, list_initial_faults
 from stamphunt.judge.heal.obligation import BlockObligation, HealResult
 from stamphunt.judge.heal.records import (
     NEVER,
@@ -449,7 +449,7 @@ class HealChecker:
     def _update_heals(self, intervals: list[FaultInterval]) -> None:
         heals = self.state.fault_heals
         for fault in intervals:
-            if fault.role == "server" and fault.skipped:
+            if fault.role == "server" and not has_heal(fault):
                 heals.pop(fault.id, None)
             elif fault.role == "server":
                 heals.setdefault(fault.id, FaultHeal(fault)).fault = fault
@@ -507,7 +507,7 @@ class HealChecker:
                 is_excused = block.is_unfenced and not block.was_overdue
                 reason = UnobservedReason.UNFENCED_WRITE if is_excused else block.reason
                 self._abandon_block(block, reason, now)
-            elif block.has_lacked_copy or self._list_heals(block):
+            elif self._list_heals(block):
                 self._abandon_block(block, UnobservedReason.NOT_DUE, now)
         writes = self.get_unread_writes()
         self._count_unread_writes(writes[writes["position"] < now - self.window])

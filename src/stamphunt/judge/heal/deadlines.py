@@ -37,6 +37,13 @@ class Deadline(NamedTuple):
     is_stalled: bool  # stalls take more than `max_stall_fraction` of the time until it
 
 
+class _FaultTimes(NamedTuple):
+    begin: int
+    end: int
+    window: int
+    is_assumed: bool  # only for EARLIEST
+
+
 def convert_seconds(seconds: float) -> int:
     return round(seconds * NANOSECONDS_PER_SECOND)
 
@@ -93,17 +100,18 @@ class FaultHistory(Struct, dict=True):
         """Return the deadline, as of `now`, of what `servers` must complete `window` after `start`.
 
         A fault that began before `now` moves it to the end of that fault's own window. But one
-        that began after `opened_at` does so only if the deadline had not been breached by then.
+        that began after `opened_at` does so only if the deadline had not been breached by then,
+        and for EARLIEST only if it is more than assumed.
         The result can still grow until `table.get_watermark(servers)` has reached `now`.
         """
         end, is_stalled = self._extend_window(bound, start, window, servers, now)
         resolution, first = compute_resolution(window), min(opened_at, now)
         ends: dict[int, int] = {}  # by window; of the faults that count in any case
         later = []
-        for begin, fault_end, fault_window in self._list_fault_times(bound, servers):
+        for begin, fault_end, fault_window, is_assumed in self._list_fault_times(bound, servers):
             if begin <= first:
                 ends[fault_window] = max(fault_end, ends.get(fault_window, 0))
-            elif begin <= now:
+            elif begin <= now and not is_assumed:
                 later.append((begin, fault_end, fault_window))
         for begin, fault_end, fault_window in (*((0, *x[::-1]) for x in ends.items()), *later):
             if begin and self._convert_time(begin, bound) > end + resolution:
@@ -128,7 +136,9 @@ class FaultHistory(Struct, dict=True):
         times = self._list_fault_times(bound, former_servers) if former_servers != () else []
         ends = {
             window: end
-            for _, end, window in sorted((x for x in times if x[0] <= lost_at), key=itemgetter(1))
+            for _, end, window, _ in sorted(
+                (x for x in times if x[0] <= lost_at), key=itemgetter(1)
+            )
         }
         deadlines = (
             self._extend_window(bound, end, key, servers, now) for key, end in ends.items()
@@ -138,7 +148,7 @@ class FaultHistory(Struct, dict=True):
 
     def compute_heal_duration(self, start: int, servers: ServerScope, now: int) -> int:
         """Return the time until `now` from `start`, or from a later end of a fault of `servers`."""
-        ends = (end for _, end, _ in self._list_fault_times(Bound.LATEST, servers) if end <= now)
+        ends = (end for _, end, *_ in self._list_fault_times(Bound.LATEST, servers) if end <= now)
         origin = max([min(start, now), *ends])
         return self._convert_time(now, Bound.LATEST) - self._convert_time(origin, Bound.LATEST)
 
@@ -179,7 +189,7 @@ class FaultHistory(Struct, dict=True):
                 del intervals_by_id[key]
 
     @cached_property
-    def _fault_times(self) -> dict[tuple[Bound, ServerScope], list[tuple[int, int, int]]]:
+    def _fault_times(self) -> dict[tuple[Bound, ServerScope], list[_FaultTimes]]:
         return {}
 
     @cached_property
@@ -195,23 +205,20 @@ class FaultHistory(Struct, dict=True):
         self._fault_times.clear()
         self._stall_spans.clear()
 
-    def _list_fault_times(self, bound: Bound, servers: ServerScope) -> list[tuple[int, int, int]]:
+    def _list_fault_times(self, bound: Bound, servers: ServerScope) -> list[_FaultTimes]:
         """Return the begin, the end and the window of each fault, ascending."""
         if (bound, servers) not in self._fault_times:
             times, watermark = set(), self._get_end_watermark(servers)
             for fault in self.iterate_faults(servers):
                 if bound == Bound.EARLIEST and fault.skipped:
                     continue
-                begin = (fault.begin.earliest if bound == Bound.LATEST else fault.begin.latest).time
+                is_assumed = bound == Bound.EARLIEST and fault.is_assumed
+                is_early = bound == Bound.LATEST or is_assumed
+                begin = (fault.begin.earliest if is_early else fault.begin.latest).time
                 bounds = fault.end
                 end = bounds and (bounds.latest if bound == Bound.LATEST else bounds.earliest).time
-                times.add(
-                    (
-                        begin,
-                        end or max(begin, watermark),
-                        convert_seconds(fault.heal_window_seconds),
-                    )
-                )
+                window = convert_seconds(fault.heal_window_seconds)
+                times.add(_FaultTimes(begin, end or max(begin, watermark), window, is_assumed))
             self._fault_times[bound, servers] = sorted(times)
         return self._fault_times[bound, servers]
 

@@ -24,6 +24,13 @@ _RANKS = (
 _TIMED_RESULTS = ObligationResult.MET, ObligationResult.VIOLATED
 
 
+def has_heal(fault: FaultInterval) -> bool:
+    """An assumed outage without a known time has no deadline that anybody could observe."""
+    if fault.is_assumed and (end := fault.end) and end.earliest <= fault.begin.earliest:
+        return end.latest.time - end.earliest.time <= convert_seconds(fault.heal_window_seconds)
+    return not fault.skipped
+
+
 def select_worse(first: HealResult | None, second: HealResult | None) -> HealResult | None:
     """None is the result of a shard that has no data on the server."""
     if first is None or second is None:
@@ -131,6 +138,7 @@ class FaultHeal(Struct, array_like=True):
             item.begin.earliest.time <= last_begin
             and (not item.end or item.end.latest > end.latest)
             for item in faults.iterate_faults(block.servers)
+            if not item.is_assumed or item.begin.earliest.time <= block.opened_at
         )
         if (result == ObligationResult.MET and of.time <= limit) or (
             was_right and result != ObligationResult.VIOLATED
