@@ -96,6 +96,25 @@ def test_idle_cluster_has_a_current_watermark_for_few_records(simulate):
     simulate(check_log)
 
 
+@pytest.mark.parametrize(
+    ("is_own_server", "boot_id", "expected"),
+    [(True, "boot", "crash"), (False, "next boot", "crash"), (False, "boot", "unreachable")],
+)
+def test_restart_of_only_an_agent_proves_no_crash_of_a_server(
+    simulate, is_own_server, boot_id, expected
+):
+    async def check_log(machines, _):
+        if not is_own_server:
+            machines.monitor._own_servers.clear()
+        machines.fabric.networks["agent-1"].shut_down(notify_peers=True)
+        machines.change_report(1, incarnation="next", machine_incarnation=boot_id)
+        machines.start_agent(1)
+        await asyncio.sleep(10)
+        assert machines.list_intervals() == [(expected, (1,), False)]
+
+    simulate(check_log)
+
+
 def test_dead_machine_has_a_fault_from_its_last_report_and_delays_no_watermark(simulate):
     async def check_log(machines, loop):
         machines.fabric.blocked_links.add(("agent-2", "coordinator-0"))

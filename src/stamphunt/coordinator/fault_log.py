@@ -281,7 +281,7 @@ class FaultLogWriter:
             latest_begin = min(latest_begin, latest_end)
         return FaultInterval(
             f"{self._spec.continuation_index}/{event.id}",
-            event.action,
+            "unreachable" if event.action == "crash" and not event.confirmed else event.action,
             event.role,
             event.index,
             *self._get_event_scope(event),

@@ -484,6 +484,10 @@ class MachineMonitor:
         affected = restarted | cut_off
         self._reports[index] = report
         event_ids = self._begin_events(index, "crash", restarted)
+        if report.incarnation and previous.machine_incarnation == report.machine_incarnation != "":
+            for event in filter(None, map(self._timeline.get_event, event_ids)):
+                if event.role == "server" and ("server", event.index) not in self._own_servers:
+                    self._timeline.change_event(event.id, confirmed=False)  # only its agent ended
         earlier_counts = previous.crash_counts if previous.incarnation == report.incarnation else {}
         for name, crash in report.crashes.items():
             if crash.is_down or earlier_counts.get(name) != crash.count:

@@ -88,7 +88,8 @@ class FaultLogChecker:
         for update in updates:
             for item in table.apply_update(update):
                 intervals[item.id] = item
-                if item.action == "stall" or (item.action, item.role) == ("crash", "server"):
+                is_outage = item.action in ("crash", "unreachable") and item.role == "server"
+                if item.action == "stall" or is_outage:
                     end_time = self._get_bounds(item.end)[1] if item.end else math.inf
                     spans[item.id] = self._get_bounds(item.begin)[0], end_time
             for fault_id, fault in self.faults.items():
