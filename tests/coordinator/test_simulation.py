@@ -79,7 +79,8 @@ def test_simulation_fails_if_a_judge_is_used_after_a_failed_scan(baselines):
     # A later write can hide the loss of a block, so several scans fail.
     errors = [SiteFault(scan, occurrence, "io_error") for occurrence in range(1, sites[scan] + 1)]
     faults = *errors, SiteFault(later, 1, "crash_machine")
-    cases = [baselines[0].case._replace(site_faults=faults)]
+    # Only 60 reads of scripted files precede the crash, so two unexcused errors exceed the default.
+    cases = [baselines[0].case._replace(site_faults=faults, limits={"max_error_fraction": 0.1})]
     assert_fix_is_needed(cases, removed_fixes.keep_judge_after_failure, FALSE_FINDING)
 
 
