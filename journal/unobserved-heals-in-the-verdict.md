@@ -22,13 +22,8 @@ server and left none of 7,887 sampled writes unobserved.
 A successor of the coordinator without a saved clock sample logged an earliest end of 0, and a timely heal was unobserved. The log now
 raises it to the fault's known begin.
 
-<<<<<<< HEAD
 A killed node on a server's machine is an `unreachable` fault. [The switch](heal-switch.md) says how the rule treats it.
-=======
-A killed node on a server's machine is an `unreachable` fault, which explained 21 of 35 missed late heals in an independent test. The rule
-now only assumes such an outage, so those heals are unobserved. A node that is back too soon for that fault is logged alike, if the boot
-ID is unchanged. Logging it as a stall would give findings, but nobody watches the server's process meanwhile, so they could be false.
->>>>>>> e293bff7 (Remove the known issue of a restarted node)
+A node that is back too soon for that fault is logged alike, if the boot ID is unchanged and stamphunt does not run the server.
 
 ## The price
 
