@@ -74,7 +74,7 @@ def follow_run(arguments: Namespace) -> int:
 
 def end_run(arguments: Namespace) -> int:
     if arguments.directory.is_file():
-        return _finish_cluster_run(arguments.directory, arguments.json)
+        return _finish_announced_run(arguments.directory, arguments.json)
     if (arguments.directory / CAMPAIGN_FILE).exists():
         from stamphunt.cli.campaign import finish_campaign
 
@@ -109,7 +109,7 @@ def remove_run_data(arguments: Namespace) -> int:
     return 0
 
 
-def _finish_cluster_run(cluster_file: Path, as_json: bool) -> int:
+def _finish_announced_run(cluster_file: Path, as_json: bool) -> int:
     from stamphunt.deployment.attachment import finish_announced_run
 
     with show_progress() as on_status:

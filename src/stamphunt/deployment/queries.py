@@ -62,14 +62,14 @@ def read_run_status(run: MachineRun) -> tuple[Verdict, bool]:
 
 def read_standby_status(directory: Path) -> Verdict | None:
     """Return the status of the directory's run, if the cluster has gone on without its command."""
-    if located := _locate_cluster_run(directory):
+    if located := _locate_linked_run(directory):
         with suppress(ConfigurationError):
             status = read_run_status(located[0])[0]
             return status if located[1] or status.phase == "done" else None
     return None
 
 
-def _locate_cluster_run(directory: Path) -> tuple[MachineRun, bool] | None:
+def _locate_linked_run(directory: Path) -> tuple[MachineRun, bool] | None:
     """Like `locate_announced_run`, if that is the directory's run and its cluster answers."""
     spec, link = read_spec(directory), directory / CLUSTER_LINK
     if link.is_symlink():
@@ -130,7 +130,7 @@ def _require_running_run(location: Path) -> MachineRun:
         )
     if run := locate_live_run(location):
         return run
-    run, is_running = _locate_cluster_run(location) or (None, False)  # a standby may coordinate it
+    run, is_running = _locate_linked_run(location) or (None, False)  # a standby may coordinate it
     if not (run and is_running):
         raise ConfigurationError(f"the run in {location} is not running")
     return run
