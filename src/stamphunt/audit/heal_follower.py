@@ -73,6 +73,7 @@ class HealFollower:
         self._reported_seconds: dict[int, float] = {}
         self._watched: set[int] = set()
         self._progress_seconds = -math.inf
+        self._journaled_count = 0
         self.has_dropped_violations = False
         scale = len(spec.server_names) * spec.layout.shard_count / _SERVER_POLLS_PER_SECOND
         self.poll_interval = min(max(scale, 0.25), 1.0)
@@ -129,16 +130,19 @@ class HealFollower:
         await self.watch_violations(violations)
 
     async def watch_violations(self, violations: Iterable[ReplicaViolation]) -> None:
-        """Journal what the final audit has reported, so that the rule detects its late heals."""
+        """Journal what the final audit has reported, for its obligations and its late heals."""
         if not self._is_observing():
             return
         by_shard, now = defaultdict(list), self._faults.get_time()
-        for item in itertools.islice(violations, max(MAX_VIOLATIONS - len(self._watched), 0)):
-            if item.can_heal() and (address := item.found.address) not in self._watched:
+        for item in itertools.islice(violations, MAX_VIOLATIONS - self._journaled_count):
+            if (address := item.found.address) not in self._watched:
                 by_shard[self._spec.layout.get_shard(address)].append(item)
-                self._watched.add(address)
+                self._journaled_count += 1
                 self._reported_positions[address] = item.position, False
-                self._reported_seconds[address] = self._progress_seconds = now
+                self._reported_seconds[address] = now
+                if item.can_heal():
+                    self._watched.add(address)
+                    self._progress_seconds = now
         for shard, items in by_shard.items():
             for start in range(0, len(items), _VIOLATIONS_PER_MESSAGE):
                 batch = items[start : start + _VIOLATIONS_PER_MESSAGE]

@@ -4,9 +4,11 @@ import pytest
 
 from stamphunt.judge.heal import violations
 from stamphunt.judge.heal.backlog import compute_backlog
+from stamphunt.judge.heal.copies import BlockState
 from stamphunt.judge.heal.holds import HoldPolicy
 from stamphunt.judge.heal.records import NO_SERVER, BlockObservation
 from stamphunt.judge.heal.reports import HealTotals, build_report
+from stamphunt.judge.results import UNFENCED_UNKNOWN
 from stamphunt.model.content import UNREADABLE
 from stamphunt.model.placement import LocatedExtent
 from tests.judge.heal.test_block_obligations import CORRUPT, MOVED, SHORT
@@ -94,6 +96,18 @@ def test_copy_that_trails_a_later_write_is_not_named_beside_a_frozen_one():
     log.read(11.1, (NEWER, NEW, OLD))
     log.update(12)
     assert get_violation(log).wrong_servers == (2,)
+
+
+def test_finding_of_the_final_audit_closes_the_obligation_of_an_unfenced_write():
+    log, contents = HealLog(), (NEW, NEW, NEWER)
+    log.write(1)
+    log.set_state(1, [NEW, NEWER], UNFENCED_UNKNOWN)
+    log.read(2, contents)
+    state = BlockState(log.stamps, convert_time(1), UNFENCED_UNKNOWN)
+    found, times = BlockObservation(ADDRESS, LOCATION, contents), map(convert_time, (1, 30))
+    log.apply_record(violations.ReplicaViolation(found, state, (2,), LOCATION.servers, *times))
+    log.read(31, contents)
+    assert log.finish() == {"sampled_writes": {"violated": 1}}
 
 
 def test_dropped_violations_are_detectable(monkeypatch):

@@ -322,14 +322,21 @@ class HealChecker:
         return violation.has_copy(server, content) and not (is_rewritten or has_fault)
 
     def _apply_audit_violation(self, violation: ReplicaViolation) -> None:
-        """It counts in no account, because no sample has chosen its block."""
+        """It counts in an account only if its block has an open obligation."""
         state, address = self.state, violation.found.address
         assert state.period is not None
-        if not (
-            state.failure or address in state.violations.watched or address in state.open_blocks
-        ):
-            since = max(violation.since, state.period.created_at.time)
-            state.violations.add_violation(structs.replace(violation, since=since))
+        if state.failure or address in state.violations.watched:
+            return
+        fault_ids: tuple[str, ...] = ()
+        if (block := state.open_blocks.get(address)) and not violation.lacks_copy:
+            if block.changed_position > violation.position:
+                return
+            del state.open_blocks[address]
+            account, violated = AccountName.SAMPLED_WRITES, ObligationResult.VIOLATED
+            result = HealResult(account, address, violated, time=violation.position)
+            fault_ids = self._record_result(block, result)
+        since = max(violation.since, state.period.created_at.time)
+        state.violations.add_violation(structs.replace(violation, since=since, fault_ids=fault_ids))
 
     def _follow_violation(
         self, read: ReplicaObservation, found: BlockObservation, history: BlockState, is_match: bool
