@@ -7,7 +7,7 @@ reported. The evidence for a deadline was a live read that needed a scanner, a j
 the reference clock at once, and each subset that can be down had got its own reader: five confirmation rules in all.
 
 `judge/heal/` and `audit/observer/` are the replacement, about 2,500 lines. They import nothing from `audit/recheck/` or
-`audit/scheduler/`. For now they run beside the old path and decide no verdict. They only add holds, and the accounts.
+`audit/scheduler/`. At first they ran beside the old path. [The switch](heal-switch.md) came later.
 [The design](../docs/internals/heal-rule.md) is in the docs.
 
 ## Options

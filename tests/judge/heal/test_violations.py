@@ -1,7 +1,10 @@
 """What follows a violation. Server 2 is down from 1 s to 5 s, and misses a write at 2 s."""
 
 import pytest
+from msgspec import structs
 
+from stamphunt.archive.replica_findings import merge_replica_violations
+from stamphunt.findings.ledger import FindingLedger
 from stamphunt.judge.heal import violations
 from stamphunt.judge.heal.backlog import compute_backlog
 from stamphunt.judge.heal.copies import BlockState
@@ -14,6 +17,7 @@ from stamphunt.model.placement import LocatedExtent
 from tests.judge.heal.test_block_obligations import CORRUPT, MOVED, SHORT
 from tests.judge.heal.test_fault_heals import RIGHT, STALE, create_log_with_a_missed_write
 from tests.support.heal_logs import ADDRESS, LOCATION, NEW, NEWER, OLD, HealLog, convert_time
+from tests.support.nodes import create_spec
 
 
 def create_violated_log():
@@ -181,3 +185,15 @@ def test_invalid_bytes_are_held_first():
     location = LocatedExtent((0, 1, 2))
     log.observe(3, [BlockObservation(index, location, item) for index, item in enumerate(contents)])
     assert HoldPolicy(1).list_held_blocks(log.checker.state) == [1]
+
+
+def test_check_adds_a_violation_only_if_no_note_has_its_finding():
+    spec, violation = create_spec([], server_count=3), get_violation(create_violated_log())
+    ledger = FindingLedger(spec.layout)
+    for _ in range(2):
+        merge_replica_violations(spec, ledger, [violation])
+    (finding,) = ledger.findings
+    assert (finding.kind, finding.address, finding.content) == ("replica_mismatch", ADDRESS, OLD)
+    assert ([item.server for item in finding.replicas], ledger.count) == (["server-2"], 1)
+    merge_replica_violations(spec, ledger, [structs.replace(violation, heal_duration=10**10)])
+    assert [item.kind for item in ledger.findings] == ["replica_mismatch"]

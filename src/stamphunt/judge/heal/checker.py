@@ -322,14 +322,14 @@ class HealChecker:
         return violation.has_copy(server, content) and not (is_rewritten or has_fault)
 
     def _apply_audit_violation(self, violation: ReplicaViolation) -> None:
-        """It counts in an account only if its block has an open obligation."""
+        """It counts in an account only for an open obligation that lacks a write fence."""
         state, address = self.state, violation.found.address
         assert state.period is not None
         if state.failure or address in state.violations.watched:
             return
         fault_ids: tuple[str, ...] = ()
         if (block := state.open_blocks.get(address)) and not violation.lacks_copy:
-            if block.changed_position > violation.position:
+            if not block.is_unfenced or block.changed_position > violation.position:
                 return
             del state.open_blocks[address]
             account, violated = AccountName.SAMPLED_WRITES, ObligationResult.VIOLATED
