@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections import Counter
 
 import numpy as np
@@ -18,6 +19,7 @@ from stamphunt.audit.observer.protocol import (
 from stamphunt.audit.observer.reader import ScannerReader
 from stamphunt.audit.observer.shard import ObserverServices, ShardObserver
 from stamphunt.judge.heal.backlog import HealBacklog, compute_backlog
+from stamphunt.judge.heal.checker import HealChecker
 from stamphunt.judge.heal.holds import HoldPolicy
 from stamphunt.judge.server_blocks import LIST_SERVER_BLOCKS, MAX_SERVER_BLOCKS
 from stamphunt.judge.service import JudgeService
@@ -30,6 +32,8 @@ logger = logging.getLogger(__name__)
 
 _POLL_SECONDS = 0.1
 _RETRY_SECONDS = 1.0
+_IDLE_SECONDS_PER_SCAN_SECOND = 20  # a scan visits every open obligation
+_MAX_SCAN_AGE_SECONDS = 2.0
 
 
 class ObserverService:
@@ -40,6 +44,7 @@ class ObserverService:
         self._judges = judges
         self._holds = HoldPolicy.from_spec(context.spec)
         self._observers: dict[int, ShardObserver] = {}  # the running ones, by shard
+        self._scans: dict[int, tuple[float, list[int], HealBacklog]] = {}  # with their expiry times
         context.network.register(POLL_OBSERVER, lambda request, _: self._poll_shard(request))
         context.network.register(LIST_SERVER_BLOCKS, lambda request, _: self._list_blocks(*request))
 
@@ -96,7 +101,8 @@ class ObserverService:
         is_observing = has_period and consumer.checker.is_observing
         first_sequence = request.first_sequence * (request.instance_id == consumer.instance_id)
         violations = state.violations.list_changes(first_sequence) if has_period else []
-        held = self._holds.list_held_blocks(state) if is_observing and not state.failure else []
+        held, backlog = self._scan_obligations(request.shard, consumer.checker)
+        held = [*held] if is_observing and not state.failure else []
         read_counts = Counter[int]()
         if observer := self._observers.get(request.shard):
             observer.add_suspects(request.suspects)
@@ -107,11 +113,20 @@ class ObserverService:
             is_observing=is_observing,
             violations=violations[:MAX_VIOLATIONS_PER_POLL],
             has_dropped_violations=has_period and first_sequence < state.violations.first_sequence,
-            backlog=compute_backlog(consumer.checker) if is_observing else HealBacklog(),
+            backlog=backlog if is_observing else HealBacklog(),
             held_addresses=held,
             open_block_count=len(state.open_blocks),
             read_counts=dict(read_counts),
         )
+
+    def _scan_obligations(self, shard: int, checker: HealChecker) -> tuple[list[int], HealBacklog]:
+        """Return the held blocks and the backlog. An older backlog only delays a release."""
+        if shard not in self._scans or self._scans[shard][0] <= time.monotonic():
+            start = time.monotonic()
+            held, backlog = self._holds.list_held_blocks(checker.state), compute_backlog(checker)
+            lifetime = _IDLE_SECONDS_PER_SCAN_SECOND * (time.monotonic() - start)
+            self._scans[shard] = start + min(lifetime, _MAX_SCAN_AGE_SECONDS), held, backlog
+        return self._scans[shard][1:]
 
     def _list_blocks(self, shard: int, server: int) -> Int64Array:
         observer = self._observers.get(shard)
