@@ -7,7 +7,7 @@ import time
 import pytest
 
 from stamphunt.audit import scrub
-from stamphunt.audit.observer import shard
+from stamphunt.audit.observer import reader, shard
 from stamphunt.judge.server_blocks import sample_server_blocks
 from stamphunt.model.content import PREFILL_STAMP
 from stamphunt.model.layout import make_address
@@ -20,6 +20,10 @@ from tests.support.observers import (
     start_observers,
     wait_for_polls,
 )
+
+pytestmark = pytest.mark.usefixtures("disable_read_timeouts")
+
+MAX_READ_SECONDS = reader._MAX_READ_SECONDS
 
 
 async def wait_for_checked_writes(cluster, count):
@@ -162,7 +166,10 @@ async def test_rate_of_zero_reads_no_write(tmp_path):
         assert (reads, list_held_blocks(cluster)) == ([], [])
 
 
-async def test_sample_shrinks_for_slow_replicas_and_leaves_nothing_unobserved(tmp_path):
+async def test_sample_shrinks_for_slow_replicas_and_leaves_nothing_unobserved(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(reader, "_MAX_READ_SECONDS", MAX_READ_SECONDS)
     async with start_cluster(tmp_path, **LONG_WINDOW) as cluster:
         await start_observers(cluster)
         cluster.store.before_cached_read = lambda _: time.sleep(0.02)

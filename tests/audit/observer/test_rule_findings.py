@@ -1,9 +1,10 @@
 """From a wrong copy to its finding, with real observers. The damage lasts until it is reported."""
 
 import asyncio
-import functools
 import itertools
+import math
 import os
+from functools import partial
 
 import pytest
 from msgspec import structs
@@ -24,7 +25,10 @@ from tests.support.fault_simulation import create_event
 from tests.support.nodes import wait_until
 from tests.support.observers import SHORT_WINDOW, start_observers, wait_for_polls
 
+pytestmark = pytest.mark.usefixtures("disable_read_timeouts")
+
 WINDOW = SHORT_WINDOW["heal_window"]
+OVERDUE_WIPE = {"file_blocks": 4096, "prefill_fraction": 1.0, "heal_window": 0.01, "scrub_rate": 0}
 
 
 async def wait_for_findings(cluster, expected):
@@ -250,13 +254,15 @@ async def test_scrub_of_a_sparse_store_sees_blocks_written_after_its_first_pass(
         await wait_until(lambda: {item[1] for item in cluster.list_findings()} >= set(addresses))
 
 
+def limit_overdue_comparison(monkeypatch, byte_count):
+    budget_type = partial(scrub._OverdueBudget, byte_count, seconds=math.inf)
+    monkeypatch.setattr(scrub, "_OverdueBudget", budget_type)
+
+
 async def test_blocks_of_a_wiped_server_are_compared_after_its_deadline(tmp_path, monkeypatch):
     monkeypatch.setattr(shard, "_INITIAL_BLOCKS", 0)  # so that only the scrub reads these blocks
-    monkeypatch.setattr(
-        scrub, "_OverdueBudget", functools.partial(scrub._OverdueBudget, seconds=1e3)
-    )
-    options = {"file_blocks": 4096, "prefill_fraction": 1.0, "heal_window": 0.01, "scrub_rate": 0}
-    async with start_cluster(tmp_path, **options) as cluster:
+    limit_overdue_comparison(monkeypatch, scrub._MAX_OVERDUE_BYTES)
+    async with start_cluster(tmp_path, **OVERDUE_WIPE) as cluster:
         await start_observers(cluster)
         cluster.faults.begin_fault(1, action="wipe_disk")
         for address in (addresses := [2000, make_address(1, 4095)]):
@@ -268,14 +274,29 @@ async def test_blocks_of_a_wiped_server_are_compared_after_its_deadline(tmp_path
 async def test_comparison_of_a_wiped_server_that_reaches_its_limit_is_counted(
     tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(scrub, "_OverdueBudget", functools.partial(scrub._OverdueBudget, 1))
-    options = {"file_blocks": 4096, "prefill_fraction": 1.0, "heal_window": 0.0, "scrub_rate": 0}
-    async with start_cluster(tmp_path, **options) as cluster:
+    monkeypatch.setattr(shard, "_INITIAL_BLOCKS", 0)  # so that only the scrub reads
+    limit_overdue_comparison(monkeypatch, 1 << 20)
+    async with start_cluster(tmp_path, **OVERDUE_WIPE | {"heal_window": 0.0}) as cluster:
         await start_observers(cluster)
         cluster.faults.begin_fault(1, action="wipe_disk")
         cluster.faults.end_faults()
         counts = await wait_until(ExemptionCounter(cluster.context).load_totals)
-    assert counts == {"recheck_limit": 1}
+        await wait_until(lambda: cluster.faults.health.is_verified(1))
+        read_bytes = cluster.auditor.get_progress().audited_bytes_by_server["server-1"]
+    assert (counts, cluster.ledger.count) == ({"recheck_limit": 1}, 0)
+    assert 0 < read_bytes <= cluster.layout.file_size
+
+
+async def test_end_of_a_wiped_servers_data_is_sampled_beyond_the_byte_limit(tmp_path, monkeypatch):
+    limit_overdue_comparison(monkeypatch, 1 << 20)
+    async with start_cluster(tmp_path, **OVERDUE_WIPE) as cluster:
+        await start_observers(cluster)
+        cluster.faults.begin_fault(1, action="wipe_disk")
+        cluster.store.write_bytes(1, first := make_address(1, 4096 - 256), bytes(256 * 4096))
+        cluster.faults.end_faults()
+        await wait_until(cluster.list_findings)
+    for kind, address, servers in cluster.list_findings():
+        assert (kind, address >= first, servers) == ("replica_mismatch", True, [1])
 
 
 @pytest.mark.parametrize("is_restored", [False, True])

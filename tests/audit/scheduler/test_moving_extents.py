@@ -85,6 +85,7 @@ async def test_damage_in_chunk_files_is_located(tmp_path, monkeypatch, is_tracke
     assert 77 in [finding.first_wrong_byte for finding in cluster.ledger.findings]
 
 
+@pytest.mark.usefixtures("disable_read_timeouts")
 @pytest.mark.parametrize("is_damaged", [False, True])
 async def test_audit_ends_although_chunks_never_stop_moving(tmp_path, is_damaged):
     async with start_cluster(tmp_path, prefill_fraction=1, **CHUNKS) as cluster:
@@ -342,6 +343,7 @@ async def test_table_that_never_changed_gets_no_further_heal_window(tmp_path):
     assert cluster.list_findings() == [("replica_mismatch", 7, [2])]
 
 
+@pytest.mark.usefixtures("disable_read_timeouts")
 async def test_thousands_of_files_with_more_extents_than_are_tracked(tmp_path):
     options = {"file_count": 3000, "file_blocks": 1024, "prefill_fraction": 0}
     async with start_cluster(tmp_path, **options, **CHUNKS) as cluster:
