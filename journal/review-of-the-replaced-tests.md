@@ -1,0 +1,29 @@
+# A second reading of the tests that the heal rule replaced
+
+**Problem.** The switch to the heal rule deleted the queues' tests, and tests in real time now accept unobserved heals.
+An observer that reads nothing might then pass the suite.
+
+**Mutations.** Each was run against three simulated tests: `test_late_heal_fails_with_any_audit_interval` (two cases) and
+`test_copy_with_a_media_error_is_violated_and_not_merely_unread`.
+
+| Mutation | Failed |
+|---|---|
+| The observer reads and journals nothing | 3 of 3 |
+| It skips each read of a block that is due | 3 of 3 |
+
+**Cases that had no successor in the journal's tables.**
+
+| Promise | Test now | With the mechanism removed |
+|---|---|---|
+| Stored blocks are read again at a fault's deadline | `independent/heal/test_damage_at_rest.py` | No finding |
+| A planned write does not erase damage at rest | The same file | 3 findings instead of 44 |
+| A wiped server is verified after a bounded comparison | `test_comparison_of_a_wiped_server_that_reaches_its_limit_is_counted` | Not run |
+| The end of its data is still sampled | `test_end_of_a_wiped_servers_data_is_sampled_beyond_the_byte_limit` | Not run |
+
+The last one is weaker than its predecessor: it loses the last 256 blocks, not the last one, because the sample is now random.
+
+**Slow scanners.** An observer journals a wrong copy after 0.1 s, without the peers that have not answered, and a scanner stops
+after 0.5 s. The in-process tests expect exact lists of servers and exact counts. With random delays of 0.15 and 0.7 s in the scanners' threads,
+2 of 7 failed. The fixture `disable_read_timeouts` makes the observers wait. Accepting unread peers in the assertions was rejected, because a
+wrongly named server would then pass. The simulated tests keep the timeouts. With the fixture, all of these tests passed with such delays,
+and with their process stopped for up to 3.5 s about once a second.
