@@ -34,7 +34,7 @@ class MissingCopyReporter:
         by_extent = {
             item.found.extent: item
             for item in violations
-            if item.since >= self._healed_times.get(item.found.extent, 0)
+            if item.since >= self._healed_times.get(item.found.extent, item.since)
         }
         stage = self._reporter.get_audit_stage()
         repeated = [key for key in by_extent if self._stages.get(key, stage) != stage]
