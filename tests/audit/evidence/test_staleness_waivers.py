@@ -8,18 +8,14 @@ from stamphunt.findings.ledger import FindingLedger
 from stamphunt.model.content import ZEROS
 from stamphunt.model.findings import FindingKind
 from stamphunt.model.records import RecordKind
-from stamphunt.model.scenario import Contract, Waiver
+from stamphunt.model.scenario import Waiver
 from stamphunt.stamp.blocks import generate_block
-from tests.support.audit import start_cluster
+from tests.support import audit
 
 ADDRESS = 300  # outside the prefilled half of a file
 LONG_SECONDS, SHORT_SECONDS = 86_400.0, 1e-9
 
-
-@pytest.fixture(autouse=True)
-def use_linearizable_contract(monkeypatch):
-    contract_type = partial(Contract, consistency="linearizable")
-    monkeypatch.setattr("tests.support.audit.Contract", contract_type)
+start_cluster = partial(audit.start_cluster, consistency="linearizable")
 
 
 def get_outcome(cluster, max_staleness, kinds=(FindingKind.STALE_READ, FindingKind.LOST_WRITE)):
