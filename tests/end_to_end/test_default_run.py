@@ -10,6 +10,7 @@ import signal
 import psutil
 import pytest
 
+from benchmarks.support.scenarios import read_json_lines
 from stamphunt.filestore.bugs import BLOCK_BUG_PROBABILITIES
 from tests.support.runs import Run, is_alive, run_command, wait_until
 
@@ -58,9 +59,12 @@ def test_bug_is_reported_with_evidence_on_injected_blocks_only(bug, tmp_path):
 def test_lost_heal_is_found_without_any_client_read(tmp_path):
     settings = {"workload": {"read_fraction": 0}, "faults": [{"at": "1s", "nodes": [2]}]}
     with Run(tmp_path).start_scenario(settings, "--bug", "lost_heal") as run:
-        verdict = run.wait_for_verdict("fail")
-    assert verdict["counts"]["block_reads_judged"] == 0
-    assert "replica_mismatch" in {item["kind"] for item in run.assert_findings_are_injected()}
+        run.wait_for_verdict("fail")
+    samples = read_json_lines(run.directory / "samples.jsonl")
+    assert {sample["block_reads_per_second"] for sample in samples} == {0}
+    found = {(item["kind"], item["source"]) for item in run.assert_findings_are_injected()}
+    assert ("replica_mismatch", "audit") in found
+    assert "read" not in {source for _, source in found}  # only the closing probes read
 
 
 def test_server_that_never_returns_leaves_the_verdict_pending(tmp_path):
