@@ -33,3 +33,5 @@ the three 1 s apart as listed.
   `test_faults_that_fall_due_in_an_outage_follow_it_with_their_spacing`, requires every planned occurrence.
 - `test_guarded_periodic_fault_does_not_repeat_archived_ids_after_a_restart` keeps its assertions. It now passes
   the number of begun occurrences, because lateness no longer implies that an occurrence is archived.
+- `test_run_that_missed_many_of_its_faults_is_inconclusive` provoked the defect with real processes. Its replacement has the same scenario, and
+  requires the faults. `tests/coordinator/test_verdict.py` has the limit.

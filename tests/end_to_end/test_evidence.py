@@ -61,14 +61,17 @@ def test_corrupt_reads_during_a_journal_outage_at_the_end_of_the_load_are_report
     assert {item["kind"] for item in run.read_findings()} == {"corrupt_block"}
 
 
-def test_run_that_missed_many_of_its_faults_is_inconclusive(tmp_path):
+def test_faults_that_fall_due_in_a_pause_of_the_coordinator_follow_it(tmp_path):
     faults = [
         {"every": "0.2s", "action": "pause", "nodes": [0], "duration": "0.1s"},
         create_fault("coordinator", "pause", [0], "1s", "4s"),
     ]
     with Run(tmp_path).start_scenario(SHORT_RUN | {"duration": "7s", "faults": faults}) as run:
-        verdict = run.wait_for_verdict("inconclusive")
-    assert "planned faults were carried out" in " ".join(verdict["reasons"])
+        verdict = run.wait_for_verdict("pass")
+    pauses = [
+        item for item in verdict["faults"] if (item["action"], item["role"]) == ("pause", "server")
+    ]
+    assert len(pauses) >= 30  # of 34; only 14 fall due outside the coordinator's pause
 
 
 def test_process_that_keeps_crashing_at_the_start_is_named(tmp_path):
