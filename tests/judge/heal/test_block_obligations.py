@@ -225,6 +225,14 @@ CASES = {
         [stall(10, 16), stall(16.5, 22), *read_twice(31, STALE), read(31.5, RIGHT)],
         ["stalled"],
     ),
+    "heal_that_needs_none_of_its_long_stalls": (
+        [fault(0.5, 20), stall(2, 28), read(3, STALE), read(29, RIGHT)],
+        ["met"],
+    ),
+    "heal_that_needs_its_long_stalls": (
+        [fault(0.5, 20), stall(2, 28), read(3, STALE), read(31, RIGHT)],
+        ["stalled"],
+    ),
     "whole_window_after_doubling": (
         [stall(10, 16), stall(16.5, 22), *read_twice(32.1, STALE)],
         ["violated"],

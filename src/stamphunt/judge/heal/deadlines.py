@@ -107,7 +107,7 @@ class FaultHistory(Struct, dict=True):
         end, is_stalled = self._extend_window(bound, start, window, servers, now)
         resolution, first = compute_resolution(window), min(opened_at, now)
         ends: dict[int, int] = {}  # by window; of the faults that count in any case
-        later = []
+        later, unstalled_end = [], self._convert_time(start, bound) + window
         for begin, fault_end, fault_window, is_assumed in self._list_fault_times(bound, servers):
             if begin <= first:
                 ends[fault_window] = max(fault_end, ends.get(fault_window, 0))
@@ -119,7 +119,11 @@ class FaultHistory(Struct, dict=True):
             if fault_end > start or fault_window > window:
                 extended = self._extend_window(bound, fault_end, fault_window, servers, now)
                 end, is_stalled = max((end, is_stalled), extended)
-        return Deadline(end - self._convert_time(now, bound), is_stalled)
+                if not begin or self._convert_time(begin, bound) <= unstalled_end + resolution:
+                    own_end = self._convert_time(fault_end, bound) + fault_window
+                    unstalled_end = max(unstalled_end, own_end)
+        time = self._convert_time(now, bound)
+        return Deadline(end - time, is_stalled and time > unstalled_end + resolution)
 
     def compute_replacement_deadline(
         self,
