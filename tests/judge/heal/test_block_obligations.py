@@ -496,6 +496,16 @@ def test_unread_copy_reopens_no_block_that_has_matched():
     assert log.finish() == {"sampled_writes": {"met": 1}}
 
 
+def test_unread_copy_reopens_no_block_whose_deadline_only_stalls_have_kept_open():
+    log = HealLog()
+    log.write(1)
+    log.read(2, RIGHT)
+    log.stall(3, 40)
+    for seconds, contents in (41, UNREAD), (42, RIGHT):
+        log.read(seconds, contents)
+    assert log.finish() == {"sampled_writes": {"met": 1}}
+
+
 def test_reads_that_known_faults_excuse_do_not_wait_for_the_watermark():
     log = HealLog()
     log.write(1)
