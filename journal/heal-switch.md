@@ -34,7 +34,8 @@ queues' five confirmation rules still let an unread deadline pass.
   the writes that a faulty server missed.
 - The observer learned of a fault's end only behind the ordering stage, so a silent client host made the heal unobserved. It now reads the raw log.
 - Deleting the placement's checkpoints also deleted the fact that a table had changed, which scripted files need. `audit/table_digest.py` keeps it.
-- Stalls during a fault made a heal `stalled` although it had ended within its plain window: 4 of 4 default runs on shared, busy cores were `inconclusive`.
+- Four default runs on eight busy cores, stalled for most of the time, were all `inconclusive`. Most of their `stalled` blocks were stored ones that an unread copy
+  had reopened, or heals that had needed no stall. Replayed without those, three of the logs had 674 to 964 instead of 2,910 to 10,045, which is still over the limit.
 - An observer whose cancellation met an error restarted for ever, which hung in-process tests at their teardown.
 
 ## Not done
