@@ -19,7 +19,7 @@ queues' five confirmation rules still let an unread deadline pass.
 | A new server in an extent that lacks a copy | A new window: the extent may have been complete between two queries | Keeping the deadline if a fault caused the shortage, as before. That was a guess |
 | The scrub | It stays, and gives its differences to the observers | Only the sample of 2,048 blocks, which misses a single block that heals late |
 | Unknown and refused writes | A token bucket chooses them | All of them: a storm of timeouts opened 109,000 obligations on one shard |
-| A replacement of a faulty server's copy | The deadline of that fault. Before an extent's first query, zeros wait for all faults until then | Only a window from the move, which gave 319 false findings in `test_coordinator_crash_during_a_rebuild_causes_no_finding` |
+| A replacement of a faulty server's copy | The deadline of that fault. Zeros wait for all faults until the first query that showed their location, because a holder can come and go between two queries | Only a window from the move, which gave 319 false findings in `test_coordinator_crash_during_a_rebuild_causes_no_finding` |
 | An `unreachable` machine | It extends the earliest deadline only of obligations that it precedes | Treating it like a kill: a restart of a peer's node made heals met that were 14.5 s late. That run is now `inconclusive`, not `fail`. Ignoring it: every real outage would be `inconclusive` |
 | Writes without a fence | The final audit decides them after `late_write_window`, and its finding closes the obligation | A second implementation of that deadline in the rule |
 

@@ -261,7 +261,11 @@ CASES = {
         )
         for name, fields, timely_result in (
             ("of_a_known_server", {"departed_servers": (5,), "located_at": convert_time(1)}, "met"),
-            ("before_the_first_query", {"first_located_at": convert_time(1)}, "not_read"),
+            (
+                "of_an_unseen_server",
+                {"may_be_replacement": True, "located_at": convert_time(1)},
+                "not_read",
+            ),
         )
         for last_seconds, result in ((39.5, timely_result), (40.1, "violated"))
     },

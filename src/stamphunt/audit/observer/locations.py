@@ -25,7 +25,6 @@ class KnownLocation(NamedTuple):
     since: int = 0  # the reference time from which every answer was `location`
     queried_at: int = -1  # the local time at which the last fresh query began
     departed: Servers = ()  # the last ones that were listed before `location`
-    first_since: int = 0  # the reference time of the first answer
 
 
 class Locations(NamedTuple):
@@ -107,10 +106,7 @@ class LocationTable:
                 if old.location != location:
                     departed = dict.fromkeys((*old.departed, *old.location.servers))
                     servers = tuple(item for item in departed if item not in location.servers)
-                    first_since = old.first_since or now
-                    old = KnownLocation(
-                        location, now, -1, servers[-_MAX_DEPARTED_SERVERS:], first_since
-                    )
+                    old = KnownLocation(location, now, -1, servers[-_MAX_DEPARTED_SERVERS:])
                 known[extent] = old._replace(queried_at=max(old.queried_at, queried_at))
         for extent in list(itertools.islice(known, max(len(known) - _MAX_EXTENTS, 0))):
             del known[extent]

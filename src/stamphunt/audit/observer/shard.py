@@ -404,7 +404,7 @@ class ShardObserver:
         blocks, byte_count = [], 0
         columns = indexes, addresses[indexes], reads.contents[indexes], batch.write_times[indexes]
         for index, address, contents, time in zip(*(c.tolist() for c in columns), strict=True):
-            location, since, _, departed, first_since = locations.extents[locations.indexes[index]]
+            location, since, _, departed = locations.extents[locations.indexes[index]]
             data = reads.invalid_bytes.get(address, {}) if byte_count < _MAX_INVALID_BYTES else {}
             byte_count += sum(map(len, data.values()))
             found = BlockObservation(
@@ -419,7 +419,7 @@ class ShardObserver:
                 self._locations.get_extent(address),
                 dict(data),
                 departed,
-                first_since * (len(location.servers) < len(self._spec.server_names)),
+                len(location.servers) < len(self._spec.server_names),
             )
             blocks.append(found)
             watch = schedule.watches.get(address)

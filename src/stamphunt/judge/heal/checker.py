@@ -280,8 +280,8 @@ class HealChecker:
             return
         wrong, servers = list_wrong_copies(found, history), found.location.servers
         if not (previous or wrong or is_short):  # an unread copy reopens nothing
-            arguments = changed, self.window, servers, read.end.time
-            remaining, is_stalled = state.faults.compute_deadline(Bound.EARLIEST, *arguments)
+            query = changed, self.window, servers, read.end.time
+            remaining, is_stalled = state.faults.compute_deadline(Bound.EARLIEST, *query)
             if remaining <= 0 or is_stalled:
                 return
         if (block := self._open_block(found.address, changed, changed)) is None:

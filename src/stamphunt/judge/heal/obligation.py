@@ -99,7 +99,7 @@ class BlockObligation(Struct, array_like=True):
     overdue_at: int = NEVER  # the end of the first wrong read after the deadline
     has_known_loss: bool = False  # `servers` has the one that no longer lists its copy
     departed_servers: tuple[int, ...] = ()  # these two are as in BlockObservation
-    first_located_at: int = 0
+    may_be_replacement: bool = False
 
     @property
     def account(self) -> AccountName:
@@ -148,7 +148,7 @@ class BlockObligation(Struct, array_like=True):
             suspects=self.suspects,
             extent=self.extent,
             departed_servers=self.departed_servers,
-            first_located_at=self.first_located_at,
+            may_be_replacement=self.may_be_replacement,
         )
 
     def record_location(self, block: BlockObservation, position: int, is_recent: bool) -> bool:
@@ -165,8 +165,7 @@ class BlockObligation(Struct, array_like=True):
             self.reason = UnobservedReason.UNKNOWN_LOCATION
             return False
         self.departed_servers = block.departed_servers or self.departed_servers
-        if self.location is None:
-            self.first_located_at = block.first_located_at
+        self.may_be_replacement = block.may_be_replacement
         if location != self.location:
             self.located_at = position if is_moved or self.location else block.located_at
             if self.location and self.reason != UnobservedReason.FAULT_ON_OTHER_SERVER:
@@ -358,8 +357,8 @@ class BlockObligation(Struct, array_like=True):
         deadline = faults.compute_deadline(Bound.LATEST, read.since, window, scope, read.end)
         # A new copy has the deadline of the fault that cost its predecessor.
         losses: list[tuple[ServerScope, int]] = [(self.departed_servers, self.located_at)]
-        if read.content <= ZEROS and self.first_located_at:
-            losses.append((None, self.first_located_at))
+        if read.content <= ZEROS and self.may_be_replacement:
+            losses.append((None, self.located_at))
         for loss in losses:
             replacement = faults.compute_replacement_deadline(Bound.LATEST, *loss, scope, read.end)
             deadline = max(deadline, replacement or deadline)

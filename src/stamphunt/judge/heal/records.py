@@ -39,7 +39,7 @@ class BlockObservation(Struct, frozen=True, array_like=True, gc=False):
     extent: int = 0  # its number in the placement
     invalid_bytes: dict[int, bytes] = {}  # by server; only of some blocks that are due
     departed_servers: tuple[int, ...] = ()  # that earlier queries have listed
-    first_located_at: int = 0  # before that, any server may have held a copy
+    may_be_replacement: bool = False  # before `located_at`, any server may have held a copy
 
     def get_content(self, server: int) -> int:
         """Return the content ID for a finding, which has no separate one for a media error."""
