@@ -7,16 +7,22 @@ from tests.support.runs import Run, run_command
 
 
 def has_enough_load(status):
-    """A machine that stalls for the length of a short load would issue no sync."""
+    """A machine that stalls for the length of a short load would issue no sync.
+
+    One that stalls during a kill would leave it without effect, so the kill is repeated.
+    """
     has_restarted = any(
-        item["action"] == "kill" and item["end_seconds"] for item in status["faults"]
+        item["action"] == "kill" and item["end_seconds"] and item["block_writes"]
+        for item in status["faults"]
     )
     return has_restarted and status["counts"]["file_steps_acknowledged"] >= 200
 
 
 @pytest.mark.quick
 def test_run_with_a_kill_goes_from_load_to_verdict(tmp_path):
-    settings = {"duration": "1h", "faults": [{"at": "1s", "nodes": [0], "duration": "1s"}]}
+    fault = {"at": "1s", "every": "30s", "nodes": [0], "duration": "1s"}
+    # `finish` can coincide with a repetition.
+    settings = {"duration": "1h", "faults": [fault], "verdict": {"min_fault_fraction": 0}}
     with Run(tmp_path).start_scenario(
         settings | {"workload": {"files": {"steps_per_second": 100}}}
     ) as run:

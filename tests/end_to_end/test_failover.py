@@ -48,6 +48,14 @@ def wait_for_status(machines, predicate):
     return wait_until(get_matching_status)
 
 
+def has_effective_fault(status):
+    """A coordinator that is lost before it saves `block_writes` leaves a fault without effect."""
+    return any(
+        event["planned"] and event["confirmed"] and event["block_writes"]
+        for event in status["faults"]
+    )
+
+
 def wait_for_writes(machines, count):
     """Return once the store has acknowledged `count` further writes."""
     key = "block_writes_acknowledged"
@@ -66,7 +74,7 @@ def test_detached_run_passes_after_its_machine_is_lost_during_a_wipe(tmp_path):
         assert run.process.wait() == 0, run.log_path.read_text()
         pid = int((run.directory / "lock").read_text())
         try:
-            wait_for_status(machines, lambda item: any(e["confirmed"] for e in item["faults"]))
+            wait_for_status(machines, has_effective_fault)
         finally:
             change_coordinator_address(machines, "delete")
             processes = list_process_tree(pid)

@@ -56,9 +56,10 @@ class NamedMachines(Machines):
         (self._directory / "hosts").write_text("".join(["127.0.0.1 localhost\n", *lines]))
 
     def list_nodes(self):
-        """Return the process ID of each machine's oldest process."""
+        """Return the process that the launcher has started on each machine."""
+        children = {item.pid: item for item in psutil.Process(self.launcher.pid).children()}
         pids = map(self.list_pids, range(len(ROLES)))
-        return [min(items, default=None) for items in pids]
+        return [next(children[pid] for pid in items if pid in children) for items in pids]
 
     def get_data_directory(self, index):
         return next(self._directory.glob("data/stamphunt-*")) / self.names[index]
@@ -134,13 +135,13 @@ def test_run_outlives_its_launcher_and_takes_in_replaced_machines(request, tmp_p
             wait_until(condition)
             print(f"{name} after {time.monotonic() - start:.1f} s")
         kept = [index for index in range(len(ROLES)) if index not in REPLACED_MACHINES]
-        assert [machines.list_nodes()[index] for index in kept] == [nodes[index] for index in kept]
+        assert all(is_alive(nodes[index]) for index in kept)
 
         subprocess.run([*machines.hub_prefix, *COMMAND, "finish", run.directory])
         verdict = run.wait_for_verdict("pass")
         assert verdict["archive_error"] == ""
         end_launcher(machines, signal.SIGINT)
-        wait_until(lambda: machines.list_nodes() == [None] * len(ROLES))
+        wait_until(lambda: not any(map(machines.list_pids, range(len(ROLES)))))
 
 
 def test_sigterm_to_launch_stops_nodes_only_between_runs(tmp_path):

@@ -1,5 +1,6 @@
 """`stamphunt update` with real processes. `coordinator/test_simulated_updates.py` has the rest."""
 
+import json
 import signal
 import subprocess
 
@@ -67,7 +68,8 @@ def test_update_outlasts_a_stop_and_refuses_other_changes(tmp_path):
         exit_code, output = send_update(run, CHANGED)
         assert exit_code == 0 and "duration from 1 h to 2 h" in output, output
         wait_for_changed_load(run, 0)
-        kill_count = count_effective_kills(run.read_status())
+    # The resumed run starts with this file, and must add to it.
+    kill_count = count_effective_kills(json.loads((run.directory / "status.json").read_text()))
     exit_code, output = send_update(run, ENDED)
     assert exit_code == 2 and "is not running" in output, output
     with run.start("--resume"):

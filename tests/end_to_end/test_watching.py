@@ -1,6 +1,7 @@
 """What the owner of a running run sees: hooks, metrics and the report so far."""
 
 import json
+import sys
 import urllib.request
 from collections import Counter
 
@@ -12,6 +13,15 @@ from tests.support.runs import Run, wait_until
 HOOKS = """
 on_event = 'echo "$STAMPHUNT_EVENT|$STAMPHUNT_VERDICT|$STAMPHUNT_MESSAGE" >>events.txt'
 collect_logs = 'cp store.log "$STAMPHUNT_OUTPUT_DIRECTORY"'
+"""
+# On an overloaded machine, the pause after a report without the finding would last minutes.
+WITHOUT_REPORT_PAUSE = """
+import sys
+from stamphunt.cli.main import main
+from stamphunt.deployment import live_report
+live_report._PAUSE_FACTOR = 0
+del sys.argv[1 : sys.argv.index("run")]
+main()
 """
 
 
@@ -31,7 +41,8 @@ def test_owner_learns_of_a_finding_while_the_load_runs(tmp_path):
     (tmp_path / "store.log").write_text("before the rotation")
     events_path = tmp_path / "events.txt"
     arguments = "--bug=torn_write=0.002", "--host-config", tmp_path / "hooks.toml"
-    with Run(tmp_path).start_scenario({"duration": "1h"}, *arguments) as run:
+    run = Run(tmp_path, [sys.executable, "-c", WITHOUT_REPORT_PAUSE])
+    with run.start_scenario({"duration": "1h"}, *arguments):
         wait_until(events_path.exists)
         wait_until(
             lambda: any(path.read_text() for path in run.directory.glob("store-logs/*/store.log"))
