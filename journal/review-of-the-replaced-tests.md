@@ -27,3 +27,13 @@ after 0.5 s. The in-process tests expect exact lists of servers and exact counts
 2 of 7 failed. The fixture `disable_read_timeouts` makes the observers wait. Accepting unread peers in the assertions was rejected, because a
 wrongly named server would then pass. The simulated tests keep the timeouts. With the fixture, all of these tests passed with such delays,
 and with their process stopped for up to 3.5 s about once a second.
+
+**Races in the new tests in real time.** They were found by reading, and none was reproduced.
+
+| Test | Race | Change |
+|---|---|---|
+| `test_replaced_machines.py` | It took the lowest process ID for a machine's node, but IDs wrap around | It keeps the launcher's children |
+| `test_watching.py` | A first report without the finding, rendered in over 9 s, postponed the next one beyond the test's timeout | That pause is disabled |
+| `test_failover.py` | A coordinator killed before it had saved the wipe's `block_writes` left no fault with an effect | It waits for that count |
+| `test_updates.py` | Kills between a status and the stop let the stopped run's status satisfy the wait for the resumed one | It counts after the stop |
+| `test_whole_run.py` | A stall during its only kill, of 1 s, left that without effect | The kill repeats until one has met writes. `min_fault_fraction` is 0, because `finish` can coincide with a repetition |
