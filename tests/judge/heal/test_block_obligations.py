@@ -418,6 +418,16 @@ def test_missing_copy_that_is_not_due_at_the_end_is_left_to_the_final_audit():
     assert log.finish(5) == {}
 
 
+def test_open_fault_of_a_possible_former_holder_excuses_zeros_whatever_its_watermark():
+    log = HealLog()
+    log.write(1)
+    log.fault(0.5, None, server=5)
+    for seconds in 2, 12:
+        log.read(seconds, ZEROED, may_be_replacement=True, located_at=convert_time(1))
+    log.update(13, server_seconds={5: 1})
+    assert not log.checker.state.violations.by_address
+
+
 def test_block_without_data_needs_no_copies():
     log = HealLog()
     log.set_state(0, [ZEROS])

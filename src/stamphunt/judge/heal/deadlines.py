@@ -144,6 +144,12 @@ class FaultHistory(Struct, dict=True):
                 (x for x in times if x[0] <= lost_at), key=itemgetter(1)
             )
         }
+        for fault in self.table.open_faults.values() if bound == Bound.LATEST and times else ():
+            is_former = (
+                fault.affects_servers(former_servers) if former_servers else fault.servers != ()
+            )
+            if is_former and fault.begin.earliest.time <= lost_at:  # no watermark bounds its end
+                ends[convert_seconds(fault.heal_window_seconds)] = now
         deadlines = (
             self._extend_window(bound, end, key, servers, now) for key, end in ends.items()
         )
