@@ -178,6 +178,16 @@ def test_share_of_the_missed_blocks_stays_writable_until_half_of_them_have_heale
     assert policy.list_held_blocks(log.checker.state) == [lost]
 
 
+def test_block_whose_copies_differ_under_an_unfenced_write_is_held():
+    log = HealLog()
+    log.write(1)
+    log.set_state(1, [NEW, NEWER], UNFENCED_UNKNOWN)
+    log.read(2, (NEWER, NEWER, NEW))
+    assert HoldPolicy(1).list_held_blocks(log.checker.state) == [ADDRESS]
+    log.read(3, (NEWER,) * 3)
+    assert not HoldPolicy(1).list_held_blocks(log.checker.state)
+
+
 def test_invalid_bytes_are_held_first():
     log = HealLog()
     log.set_state(0, [NEW])

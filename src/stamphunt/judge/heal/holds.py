@@ -24,7 +24,8 @@ class _Priority(IntEnum):
     INVALID = 0  # a copy has invalid bytes
     UNEXPLAINED = 1  # a copy is wrong, and no fault explains that
     MISSED = 2  # a heal has to copy it
-    VIOLATED = 3  # it may still heal late
+    UNFENCED = 3  # the copies differ, and the heal window starts with the write fence
+    VIOLATED = 4  # it may still heal late
 
 
 def count_load_blocks(spec: RunSpec) -> int:
@@ -89,7 +90,10 @@ class HoldPolicy:
 def _classify_copies(
     block: BlockObligation, fault_ends: dict[int, float]
 ) -> Iterator[tuple[_Priority, int]]:
-    for server in block.list_pending_servers():
+    servers = block.list_pending_servers()
+    if block.is_unfenced and not servers:  # the copies differ, and each is legal until the fence
+        yield from ((_Priority.UNFENCED, server) for server in block.right_reads)
+    for server in servers:
         suspect = block.suspects.get(server)
         if suspect and suspect.is_invalid:
             yield _Priority.INVALID, server
