@@ -91,6 +91,7 @@ class HealAccounts:
             contract.heal_window,
             contract.replica_count,
             self._spec.scenario.verdict.max_stall_fraction,
+            has_scripted_files=self._spec.layout.script_shard_count > 0,
         )
         records = encode_message(MessageType.OBSERVATION_PERIOD, period, now.time)
         await gather_results(self._journal.append(shard, records) for shard in self._shards)

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct, field, structs
 
+from stamphunt.judge.heal.coordinator_outages import CoordinatorOutage, detect_outage
 from stamphunt.judge.heal.copies import (
     BlockState,
     has_equal_legal_copies,
@@ -93,6 +94,7 @@ class HealState(Struct):
     heal_results: list[tuple[str, str, HealResult | None]] = []  # with a fault's ID and action
     violations: ViolationTable = field(default_factory=ViolationTable)
     counted_extents: dict[int, HealResult] = {}  # the last result of each in MISSING_COPIES
+    coordinator_outages: list[CoordinatorOutage] = []  # only in a run with scripted files
 
 
 class HealChecker:
@@ -150,9 +152,12 @@ class HealChecker:
 
     def _apply_faults(self, update: FaultUpdate) -> None:
         state, now = self.state, update.created_at.time
+        outage = detect_outage(state.faults.table.updated_at.time, update)
         intervals = state.faults.apply_update(update)
         if not self.is_observing:
             return
+        if outage and state.period and state.period.has_scripted_files:
+            state.coordinator_outages.append(outage)
         self._update_heals(intervals)
         self._decide_blocks()
         self._open_unacknowledged_writes()
@@ -165,6 +170,13 @@ class HealChecker:
             self._expire_watches(now - compute_watch_duration(self.window))
             self._decide_heals(state.faults.table.watermark.time)
             state.faults.remove_expired(state.faults.get_watermark(None), self.window)
+            self._remove_expired_outages(state.faults.get_watermark(None))
+
+    def _remove_expired_outages(self, watermark: int) -> None:
+        state, outages = self.state, self.state.coordinator_outages
+        begins = (heal.fault.begin.earliest.time for heal in state.fault_heals.values())
+        oldest = min([watermark, *begins])
+        state.coordinator_outages = [item for item in outages if item.end >= oldest]
 
     def _apply_observation(
         self, read: ReplicaObservation, states: Sequence[BlockState], position: int
@@ -495,12 +507,18 @@ class HealChecker:
         for key in keys:
             heal = self.state.fault_heals.pop(key)
             result = heal.decide_result(self.state.faults)
+            if result and result.result == ObligationResult.MET and self._has_outage(heal):
+                result = HealResult(AccountName.HEALS, key, ObligationResult.UNOBSERVED)
             if self.state.failure and not (result and result.result == ObligationResult.VIOLATED):
                 unobserved = ObligationResult.UNOBSERVED
                 result = HealResult(AccountName.HEALS, key, unobserved, self.state.failure)
             self.state.heal_results.append((key, heal.fault.action, result))
             self._results += filter(None, [result])
         self._index_heals()
+
+    def _has_outage(self, heal: FaultHeal) -> bool:
+        state = self.state
+        return any(item.affects_heal(heal, state.faults) for item in state.coordinator_outages)
 
     def _close_all(self, now: int) -> None:
         """A block that is not due yet is left to the final audit, and counts nowhere."""
