@@ -70,6 +70,20 @@ def test_repair_by_another_event_is_no_late_heal(repair):
     assert get_heal_times(log)[1:] == (1, 11)
 
 
+@pytest.mark.parametrize("has_fault", [False, True])
+def test_copy_that_a_fault_of_its_unknown_holder_restores_is_no_late_heal(has_fault):
+    log = HealLog()
+    log.set_state(0, [NEW])
+    for seconds in range(1, 14):
+        log.read(seconds, (NEW, NEW), SHORT)
+    log.update(14)
+    assert get_violation(log).is_watched
+    if has_fault:
+        log.fault(15, 16, server=2)
+    log.read(17, RIGHT)
+    assert (get_violation(log).heal_duration is None) == has_fault
+
+
 def test_damage_that_returns_after_a_late_heal_is_a_new_violation():
     log = create_violated_log()
     for seconds, contents in (17, RIGHT), (18, STALE), (19, STALE):

@@ -19,6 +19,7 @@ from stamphunt.judge.heal.copies import (
 from stamphunt.judge.heal.deadlines import (
     Bound,
     FaultHistory,
+    ServerScope,
     compute_resolution,
     compute_retention,
     convert_seconds,
@@ -357,16 +358,14 @@ class HealChecker:
         read_contents = {found.get_content(server) for server in found.list_read_servers()}
         if {*violation.wrong_servers} <= {*found.list_read_servers()}:  # a peer may be unread
             is_match = len(read_contents) == 1 and read_contents <= {*history.stamps}
-        if violation.lacks_copy:
+        scope: ServerScope = violation.servers
+        if violation.lacks_copy:  # any server may have lost the copy
             assert self.state.period is not None
-            is_written, is_match = (
-                False,
-                len(found.location.servers) >= self.state.period.replica_count,
-            )
-        if faults.has_fault_between(violation.servers, violation.position, read.end.time):
+            is_written, scope = False, None
+            is_match = len(found.location.servers) >= self.state.period.replica_count
+        if faults.has_fault_between(scope, violation.position, read.end.time):
             self.state.violations.end_watch(found.address)
         elif is_written or (is_match and read.begin > violation.position):
-            scope = None if violation.lacks_copy else violation.servers
             duration = faults.compute_heal_duration(violation.since, scope, read.end.time)
             self.state.violations.end_watch(
                 found.address, None if is_written else duration, read.end.time
