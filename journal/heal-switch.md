@@ -61,3 +61,6 @@ cases of the pure rule, or tests with real observers whose window never ends or 
 `test_table_that_never_changed_gets_no_further_heal_window` queries the placement a window before the audit, as a run does.
 The read before a planned write has a simulated test, `audit/observer/test_planned_writes.py`.
 `test_single_late_block_is_found_beyond_the_byte_limit` was expected to fail, and is deleted. Its known issue stays in the README.
+
+Open: `_follow_violation` decides a late heal at the matching read, without waiting for the fault watermark (README, known issues).
+A fix keeps that read until the watermark has passed it, and must still report damage that returns meanwhile.
