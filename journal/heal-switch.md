@@ -64,3 +64,9 @@ The read before a planned write has a simulated test, `audit/observer/test_plann
 
 Open: `_follow_violation` decides a late heal at the matching read, without waiting for the fault watermark (README, known issues).
 A fix keeps that read until the watermark has passed it, and must still report damage that returns meanwhile.
+
+## The default run's one unobserved heal
+
+With 58 heals, one that is unobserved exceeds the limit, and that made 1 of the first 10 default runs `inconclusive`. A stored block was first read, as zeros,
+between the earliest and the latest begin of a wipe. The earliest deadline took the wipe for later than the read, so the block had been due long ago.
+It cannot be `met`, because the zeros may be older. It is now `superseded`, if it is right by the wipe's deadline and was never proven overdue.

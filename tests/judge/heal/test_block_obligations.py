@@ -428,6 +428,20 @@ def test_open_fault_of_a_possible_former_holder_excuses_zeros_whatever_its_water
     assert not log.checker.state.violations.by_address
 
 
+@pytest.mark.parametrize(
+    ("fault_begin", "healed_at", "expected"),
+    [(49, 53, []), (49.9, 53, []), (49.9, 70, ["not_read"]), (50.5, 53, ["unconfirmed"])],
+)
+def test_stored_block_that_is_first_read_while_a_wipe_begins(fault_begin, healed_at, expected):
+    """A block that a read has opened counts only if it is violated or unobserved."""
+    log = HealLog()
+    log.set_state(1, [NEW])
+    log.read(50, ZEROED)
+    log.fault(fault_begin, 52, action="wipe_disk", begin_slack=0.4)
+    log.read(healed_at, RIGHT)
+    assert list(log.finish().get("sampled_writes", ())) == expected
+
+
 def test_block_without_data_needs_no_copies():
     log = HealLog()
     log.set_state(0, [ZEROS])

@@ -305,11 +305,27 @@ class BlockObligation(Struct, array_like=True):
             and not is_final
         ):
             return None
+        elif self._may_follow_fault(faults, window, now):
+            return self._create_result(ObligationResult.SUPERSEDED, now)
         elif is_stalled:
             self.reason = UnobservedReason.STALLED
         elif self.is_overwritten and self.reason == UnobservedReason.NOT_READ:
             self.reason = UnobservedReason.OVERWRITTEN
         return self._create_result(ObligationResult.UNOBSERVED, now)
+
+    def _may_follow_fault(self, faults: FaultHistory, window: int, now: int) -> bool:
+        """Return whether it was first read while a fault began, and is right by that deadline."""
+        begins = [
+            fault.begin.latest.time
+            for fault in faults.iterate_faults(self.servers)
+            if not (fault.is_assumed or fault.skipped)
+            and fault.begin.earliest.time <= self.opened_at < fault.begin.latest.time
+        ]
+        if self.is_write or self.was_overdue or not begins:
+            return False
+        arguments = self.start, window, self.servers, now, max(begins)
+        remaining, is_stalled = faults.compute_deadline(Bound.EARLIEST, *arguments)
+        return remaining >= -compute_resolution(window) and not is_stalled
 
     def _select_proven_servers(self, server: int, servers: list[int]) -> tuple[int, ...]:
         """Return those of `servers` whose copies are wrong if that of `server` is."""
