@@ -79,3 +79,31 @@ def test_overdue_block_that_only_lacks_a_read_is_retried_with_an_exponential_bac
     assert 11 in times
     assert len([time for time in times if time > 15]) <= 3
     assert times[-1] > 20
+
+
+def test_block_that_the_rule_opens_after_the_first_pass_is_read():
+    log = HealLog()
+    schedule = ReadSchedule(log.checker, round(STEP_SECONDS * 1e9))
+    assert list_read_times(schedule, 0.2, 1) == []
+    log.write(1)
+    log.read(1.2, STALE)
+    assert list_read_times(schedule, 1.4, 1.6) == [1.4]
+
+
+def test_block_that_a_replay_opens_is_read():
+    log, (replay, _) = HealLog(), create_schedule()
+    schedule = ReadSchedule(log.checker, round(STEP_SECONDS * 1e9))
+    assert list_read_times(schedule, 0.2, 1) == []
+    log.checker.replace_state(replay.checker.state)
+    assert list_read_times(schedule, 1.4, 1.6) == [1.4]
+
+
+def test_queued_block_precedes_the_backlog_once_the_rule_has_a_suspect():
+    log = HealLog()
+    schedule = ReadSchedule(log.checker, round(STEP_SECONDS * 1e9))
+    for address in [*range(ADDRESS + 1, ADDRESS + 5000), ADDRESS]:
+        schedule.add_write(address, convert_time(1), NEW)
+    assert ADDRESS not in [item.address for item in schedule.take_due_watches(convert_time(2), 0)]
+    log.write(1)
+    log.read(2.2, STALE)
+    assert schedule.take_due_watches(convert_time(2.4), 0)[0].address == ADDRESS

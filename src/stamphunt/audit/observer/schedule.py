@@ -3,11 +3,14 @@
 The rule's open obligations rebuild it. It only adds the blocks that the rule has not reached.
 """
 
+import heapq
+import itertools
 from dataclasses import dataclass
+from typing import Any
 
 from stamphunt.audit.observer.lookahead import FaultLookahead
 from stamphunt.clock.machine import NANOSECONDS_PER_SECOND
-from stamphunt.judge.heal.checker import HealChecker
+from stamphunt.judge.heal.checker import HealChecker, HealState
 from stamphunt.judge.heal.deadlines import Bound, compute_resolution
 from stamphunt.judge.heal.obligation import UNVERSIONED_READ_COUNT, BlockObligation
 from stamphunt.judge.heal.records import NEVER, NO_SERVER, BlockObservation
@@ -21,12 +24,16 @@ _READS_PER_WINDOW = 4  # at least, unless a block is overdue and only lacks a re
 _MAX_LATE_HEAL_DELAY = 4 * NANOSECONDS_PER_SECOND
 _MAX_BUSY_DURATION = NANOSECONDS_PER_SECOND
 _MAX_RETRY_DELAY = 60 * NANOSECONDS_PER_SECOND
+_MAX_ENTRIES_PER_WATCH = 3  # in one heap, on average; all but one are invalid
+
+_ReadPriority = tuple[bool, bool, int, int]
 
 
 @dataclass(slots=True)
 class Watch:
     address: int
     start: int  # of its heal window, until the rule has an obligation for the block
+    index: int  # in the order of creation, which decides between equal priorities
     stamp: int | None = None  # of its last write, if that is known
     due_at: int = 0  # of the next read
     recorded_at: int = NEVER  # the end of the first read that the rule will get
@@ -39,6 +46,7 @@ class Watch:
     may_flush: bool = False  # half of its window has passed
     is_urgent: bool = True  # it is read, with a fresh location, even during a fault
     is_reread: bool = False  # the next read follows the last one at once
+    entry_id: int = 0  # of its only valid entry in the schedule's heaps
 
 
 class ReadSchedule:
@@ -49,13 +57,21 @@ class ReadSchedule:
         self.lookahead = FaultLookahead(checker)
         self._faulty_servers: set[int] = set()
         self._budget_time = 0  # until which the reads so far have used up the rate
+        self._ids = itertools.count()
+        # Heaps of (due_at, entry_id, address), and of (priority, entry_id, address).
+        self._waiting: list[tuple[int, int, int]] = []
+        self._due: list[tuple[_ReadPriority, int, int]] = []
+        self._known_state: HealState | None = None  # a replay or a new period replaces it
+        self._changed_addresses: set[int] = set()  # by the rule, since the last pass
+        checker.report_change = self._changed_addresses.add
         self.watches: dict[int, Watch] = {}
         self.needs_rapid_passes = False  # to confirm an overdue copy without a version
 
     def add_write(self, address: int, start: int, stamp: int | None) -> Watch:
-        watch = self.watches.setdefault(address, Watch(address, start))
+        watch = self.watches.setdefault(address, Watch(address, start, next(self._ids)))
         watch.start, watch.stamp, watch.recorded_at = start, stamp, NEVER
-        watch.due_at, watch.retry_at, watch.is_matched = 0, 0, False
+        watch.retry_at, watch.is_matched = 0, False
+        self._enqueue_watch(watch, 0)
         return watch
 
     def compute_missed_fraction(self) -> float:
@@ -73,7 +89,8 @@ class ReadSchedule:
             for address, watch in self.watches.items():
                 block = blocks.get(address)
                 if not block or block.has_lacked_copy or not returned.isdisjoint(block.servers):
-                    watch.due_at, watch.retry_at, watch.is_urgent = 0, 0, True
+                    watch.retry_at, watch.is_urgent = 0, True
+                    self._enqueue_watch(watch, 0)
         self._faulty_servers = faulty
         return faulty
 
@@ -81,28 +98,20 @@ class ReadSchedule:
         """Return the blocks to read now, and schedule their next reads."""
         blocks, watches, selected = self._checker.state.open_blocks, self.watches, []
         violated, self.needs_rapid_passes = self._checker.state.violations.watched, False
-        for address in sorted((blocks.keys() | violated.keys()) - watches.keys()):
-            start = blocks[address].start if address in blocks else 0
-            watches[address] = Watch(address, start, recorded_at=0)
-        due = [watch for watch in watches.values() if max(watch.due_at, watch.busy_until) <= now]
+        self._apply_changes(now)
+        self._move_due_entries(now)
         self._budget_time = max(self._budget_time, now - _MAX_BLOCKS_PER_PASS * _BLOCK_INTERVAL)
-
-        def get_priority(watch: Watch) -> tuple[bool, bool, int]:
-            block = blocks.get(watch.address)
-            return watch.address in violated, not (block and block.suspects), watch.due_at
-
-        for watch in sorted(due, key=get_priority):
-            if self._budget_time >= now:
-                break
+        while self._budget_time < now and (watch := self._pop_due_watch(now)):
             is_judged = watch.recorded_at < judged_position
             if is_judged and watch.address not in blocks and watch.address not in violated:
                 del watches[watch.address]
             elif watch.is_matched and not is_judged:
-                watch.due_at = now + self._interval
+                self._enqueue_watch(watch, now + self._interval)
             elif watch.retry_at > now and not (
                 (block := blocks.get(watch.address)) and block.suspects
             ):
-                watch.due_at = min(now + self._checker.window // _READS_PER_WINDOW, watch.retry_at)
+                latest = now + self._checker.window // _READS_PER_WINDOW
+                self._enqueue_watch(watch, min(latest, watch.retry_at))
             elif self.schedule_read(watch, now):
                 if watch.is_matched:  # the rule disagrees, as for a write that was refused
                     watch.stamp, watch.is_matched = None, False
@@ -118,7 +127,8 @@ class ReadSchedule:
         violations = self._checker.state.violations
         if not block and watch.address in violations.watched:
             age = now - violations.by_address[watch.address].position
-            watch.due_at = now + min(age, window, 4 * _MAX_LATE_HEAL_DELAY) // _READS_PER_WINDOW
+            delay = min(age, window, 4 * _MAX_LATE_HEAL_DELAY) // _READS_PER_WINDOW
+            self._enqueue_watch(watch, now + delay)
             watch.is_due = watch.may_flush = True
             return True
         servers = block.servers if block else watch.last.location.servers if watch.last else ()
@@ -139,7 +149,8 @@ class ReadSchedule:
         if watch.unread_since < NEVER and not watch.may_flush:
             delay = min(delay, remaining - window // 2)
         is_parked = not watch.is_due and not self._faulty_servers.isdisjoint(servers)
-        watch.due_at = now + min(remaining if is_parked else delay, window // _READS_PER_WINDOW)
+        delay = min(remaining if is_parked else delay, window // _READS_PER_WINDOW)
+        self._enqueue_watch(watch, now + delay)
         if since == NEVER and watch.unread_since < NEVER:
             # Only a slow or silent scanner keeps it open, and retries must not keep that one slow.
             watch.retry_at = now + min(-2 * remaining, _MAX_RETRY_DELAY)
@@ -156,8 +167,66 @@ class ReadSchedule:
         is_new = watch.is_due and (last is None or last.contents != found.contents)
         watch.is_reread = (is_moved or is_new) and not (is_match or watch.is_reread)
         if watch.is_reread:
-            watch.due_at = 0
+            self._enqueue_watch(watch, 0)
         return watch.is_reread
+
+    def _enqueue_watch(self, watch: Watch, due_at: int) -> None:
+        """This invalidates the previous heap entry of `watch`."""
+        watch.due_at, watch.entry_id = due_at, next(self._ids)
+        heapq.heappush(self._waiting, (due_at, watch.entry_id, watch.address))
+
+    def _apply_changes(self, now: int) -> None:
+        """Add the rule's new blocks, and compute the priorities of its changed ones again."""
+        state, changed = self._checker.state, self._changed_addresses
+        blocks, violated = state.open_blocks, state.violations.watched
+        if state is not self._known_state:
+            self._known_state = state
+            changed.update(blocks, violated, self.watches)
+        for address in sorted(changed):
+            if watch := self.watches.get(address):
+                if watch.due_at <= now:
+                    self._enqueue_watch(watch, watch.due_at)
+            elif address in blocks or address in violated:
+                start = blocks[address].start if address in blocks else 0
+                self.add_write(address, start, None).recorded_at = 0
+        changed.clear()
+
+    def _move_due_entries(self, now: int) -> None:
+        while self._waiting and self._waiting[0][0] <= now:
+            _, entry_id, address = heapq.heappop(self._waiting)
+            if watch := self._get_watch(entry_id, address):
+                heapq.heappush(self._due, (self._compute_priority(watch), entry_id, address))
+        for heap in self._waiting, self._due:
+            if len(heap) > _MAX_ENTRIES_PER_WATCH * len(self.watches):
+                self._remove_invalid_entries(heap)
+
+    def _remove_invalid_entries(self, heap: list[Any]) -> None:
+        heap[:] = [entry for entry in heap if self._get_watch(*entry[1:])]
+        heapq.heapify(heap)
+
+    def _pop_due_watch(self, now: int) -> Watch | None:
+        while self._due:
+            priority, entry_id, address = heapq.heappop(self._due)
+            if (watch := self._get_watch(entry_id, address)) is None:
+                continue
+            if watch.busy_until > now:
+                self._enqueue_watch(watch, watch.due_at)
+            elif (current := self._compute_priority(watch)) > priority:
+                heapq.heappush(self._due, (current, entry_id, address))
+            else:
+                return watch
+        return None
+
+    def _get_watch(self, entry_id: int, address: int) -> Watch | None:
+        """Return None if the heap entry is invalid."""
+        watch = self.watches.get(address)
+        return watch if watch and watch.entry_id == entry_id else None
+
+    def _compute_priority(self, watch: Watch) -> _ReadPriority:
+        state = self._checker.state
+        block = state.open_blocks.get(watch.address)
+        is_violated = watch.address in state.violations.watched
+        return is_violated, not (block and block.suspects), watch.due_at, watch.index
 
 
 def _lacks_unversioned_reads(watch: Watch, block: BlockObligation) -> bool:

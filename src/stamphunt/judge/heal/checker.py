@@ -3,7 +3,7 @@
 It has no I/O and no clock. Its results do not depend on how the log is divided, or on checkpoints.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -101,6 +101,8 @@ class HealState(Struct):
 class HealChecker:
     def __init__(self, state: HealState | None = None) -> None:
         self.state = state or HealState()
+        # It gets the address of each block whose obligation or violation may be new or changed.
+        self.report_change: Callable[[int], object] = lambda _: None
         self._results: list[HealResult] = []
         self._heals_by_server: dict[int, list[FaultHeal]] = {}
         self._index_heals()
@@ -123,6 +125,7 @@ class HealChecker:
             self._apply_observation(*record)
         elif self.is_observing and isinstance(record, ReplicaViolation):
             self._apply_audit_violation(record)
+            self.report_change(record.found.address)
         elif self.is_observing and isinstance(record, np.ndarray):
             self.state.unread_writes += record.tobytes()
         results, self._results = self._results, []
@@ -236,7 +239,8 @@ class HealChecker:
         """
         state, writes = self.state, self.get_unread_writes()
         if not writes["is_acknowledged"].all():
-            for address, position, *_ in writes[~writes["is_acknowledged"]].tolist():
+            columns = (writes[name][~writes["is_acknowledged"]] for name in ("address", "position"))
+            for address, position in zip(*(column.tolist() for column in columns), strict=True):
                 block = state.open_blocks.get(address)
                 if block and not block.is_unfenced:  # it may have replaced nothing
                     block.changed_position = max(block.changed_position, position)
@@ -253,6 +257,7 @@ class HealChecker:
     def _open_block(self, address: int, start: int, position: int) -> BlockObligation | None:
         """Open the obligation of a change at `position`. Return None beyond the limit."""
         state = self.state
+        self.report_change(address)
         if previous := state.open_blocks.get(address):
             if position <= previous.changed_position:
                 return previous
@@ -407,6 +412,7 @@ class HealChecker:
             fault_ids = self._record_result(block, result)
             if proof:
                 state.violations.add_violation(structs.replace(proof.evidence, fault_ids=fault_ids))
+                self.report_change(block.address)
         return True
 
     def _abandon_block(self, block: BlockObligation, reason: UnobservedReason, time: int) -> None:

@@ -44,6 +44,12 @@ class _FaultTimes(NamedTuple):
     is_assumed: bool  # only for EARLIEST
 
 
+class _StallSpans(NamedTuple):
+    begins: list[int]
+    ends: list[int]
+    totals: list[int]  # of the lengths before each index
+
+
 def convert_seconds(seconds: float) -> int:
     return round(seconds * NANOSECONDS_PER_SECOND)
 
@@ -203,7 +209,7 @@ class FaultHistory(Struct, dict=True):
         return {}
 
     @cached_property
-    def _stall_spans(self) -> dict[tuple[Bound, ServerScope], list[tuple[int, int]]]:
+    def _stall_spans(self) -> dict[tuple[Bound, ServerScope], _StallSpans]:
         return {}
 
     @cached_property
@@ -232,7 +238,7 @@ class FaultHistory(Struct, dict=True):
             self._fault_times[bound, servers] = sorted(times)
         return self._fault_times[bound, servers]
 
-    def _list_stall_spans(self, bound: Bound, servers: ServerScope) -> list[tuple[int, int]]:
+    def _list_stall_spans(self, bound: Bound, servers: ServerScope) -> _StallSpans:
         """Return the union of the stalls, ascending, in converted times."""
         if (bound, servers) not in self._stall_spans:
             times = set()
@@ -249,7 +255,11 @@ class FaultHistory(Struct, dict=True):
                     spans[-1] = spans[-1][0], max(end, spans[-1][1])
                 elif begin < end:
                     spans.append((begin, end))
-            self._stall_spans[bound, servers] = spans
+            self._stall_spans[bound, servers] = _StallSpans(
+                [begin for begin, _ in spans],
+                [end for _, end in spans],
+                [0, *itertools.accumulate(end - begin for begin, end in spans)],
+            )
         return self._stall_spans[bound, servers]
 
     def _get_end_watermark(self, servers: ServerScope) -> int:
@@ -270,13 +280,17 @@ class FaultHistory(Struct, dict=True):
             oldest = self._convert_time(now, bound) - compute_retention(window)
             counted_until = max(counted_until, oldest)
         deadline, stalled = counted_until + window, 0
-        spans, limit = self._list_stall_spans(bound, servers), self._convert_time(now, bound)
-        for span_begin, span_end in spans[bisect.bisect(spans, counted_until, key=itemgetter(1)) :]:
-            if span_begin > min(deadline, limit):
-                break
-            if (length := min(span_end, limit) - max(span_begin, counted_until)) > 0:
-                stalled += length
-                deadline = deadline + length if stalled <= window else min(span_end, limit) + window
+        begins, ends, totals = self._list_stall_spans(bound, servers)
+        limit = self._convert_time(now, bound)
+        first = stop = bisect.bisect(ends, counted_until)
+        # Each iteration adds all spans that begin by `deadline`, and before `limit`.
+        while counted_until < limit and stop < (
+            stop := bisect.bisect(begins, min(deadline, limit - 1))
+        ):
+            last_end = min(ends[stop - 1], limit)
+            stalled = totals[stop] - totals[first] - (ends[stop - 1] - last_end)
+            stalled -= max(counted_until - begins[first], 0)
+            deadline = (counted_until + stalled if stalled <= window else last_end) + window
         return deadline, stalled > self.max_stall_fraction * (stalled + window)
 
     def _convert_time(self, time: int, bound: Bound) -> int:

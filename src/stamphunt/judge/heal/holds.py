@@ -3,13 +3,14 @@
 They follow from the rule's state, so a successor of the judge holds the same blocks.
 """
 
+import itertools
 import math
-from collections import Counter
-from collections.abc import Iterator
-from enum import IntEnum
+from collections import defaultdict
+from collections.abc import Iterable
+from operator import attrgetter
+from typing import NamedTuple
 
 from stamphunt.judge.heal.checker import HealState
-from stamphunt.judge.heal.obligation import BlockObligation
 from stamphunt.judge.heal.records import NO_SERVER
 from stamphunt.model.run import RunSpec
 
@@ -19,13 +20,16 @@ _MAX_HELD_FRACTION = 0.25
 _WRITES_PER_EXEMPT_RANGE = 8  # so that few writes touch two ranges
 _HASH_MULTIPLIER = 0x9E3779B97F4A7C15
 
+_AddressesByServer = defaultdict[int, list[int]]
 
-class _Priority(IntEnum):
-    INVALID = 0  # a copy has invalid bytes
-    UNEXPLAINED = 1  # a copy is wrong, and no fault explains that
-    MISSED = 2  # a heal has to copy it
-    UNFENCED = 3  # the copies differ, and the heal window starts with the write fence
-    VIOLATED = 4  # it may still heal late
+
+class _PendingCopies(NamedTuple):
+    """Each list begins with the oldest obligation."""
+
+    invalid: _AddressesByServer  # the copy has invalid bytes
+    unexplained: _AddressesByServer  # the copy is wrong, and no fault explains that
+    missed: _AddressesByServer  # a heal has to copy it
+    unfenced: _AddressesByServer  # the copies differ, and each is legal until the write fence
 
 
 def count_load_blocks(spec: RunSpec) -> int:
@@ -63,23 +67,25 @@ class HoldPolicy:
             end = heal.fault.end.latest.time if heal.fault.end else math.inf
             fault_ends |= dict.fromkeys(heal.servers, end)
             healed_counts |= dict.fromkeys(heal.servers, heal.healed_count)
-        copies = [
-            (priority, block.start, block.address, server)
-            for block in state.open_blocks.values()
-            for priority, server in _classify_copies(block, fault_ends)
-        ]
-        for address in state.violations.watched:
+        invalid, unexplained, missed, unfenced = _classify_copies(state, fault_ends)
+        violated = _AddressesByServer(list)  # they may still heal late
+        for address in sorted(state.violations.watched):
             violation = state.violations.by_address[address]
             if not violation.lacks_copy:
-                copies.append((_Priority.VIOLATED, 0, address, violation.wrong_servers[0]))
-        missed_counts = Counter(item[3] for item in copies if item[0] == _Priority.MISSED)
-        held, counts = set(), Counter[int]()
-        for priority, _, address, server in sorted(copies):
-            is_healing = healed_counts.get(server, 0) < missed_counts[server]
-            is_exempt = priority == _Priority.MISSED and is_healing and self._is_exempt(address)
-            if counts[server] < self.limit and not is_exempt:
-                counts[server] += 1
-                held.add(address)
+                violated[violation.wrong_servers[0]].append(address)
+        held = set[int]()
+        for server in {*invalid, *unexplained, *missed, *unfenced, *violated}:
+            eligible: Iterable[int] = missed[server]
+            if healed_counts.get(server, 0) < len(missed[server]):
+                eligible = itertools.filterfalse(self._is_exempt, eligible)
+            by_priority = (
+                invalid[server],
+                unexplained[server],
+                eligible,
+                unfenced[server],
+                violated[server],
+            )
+            held.update(itertools.islice(itertools.chain(*by_priority), self.limit))
         return sorted(held)
 
     def _is_exempt(self, address: int) -> bool:
@@ -87,17 +93,20 @@ class HoldPolicy:
         return digest / 2**64 >= self._held_fraction
 
 
-def _classify_copies(
-    block: BlockObligation, fault_ends: dict[int, float]
-) -> Iterator[tuple[_Priority, int]]:
-    servers = block.list_pending_servers()
-    if block.is_unfenced and not servers:  # the copies differ, and each is legal until the fence
-        yield from ((_Priority.UNFENCED, server) for server in block.right_reads)
-    for server in servers:
-        suspect = block.suspects.get(server)
-        if suspect and suspect.is_invalid:
-            yield _Priority.INVALID, server
-        elif block.start <= fault_ends.get(server, 0) or server == NO_SERVER:
-            yield _Priority.MISSED, server
-        elif suspect:
-            yield _Priority.UNEXPLAINED, server
+def _classify_copies(state: HealState, fault_ends: dict[int, float]) -> _PendingCopies:
+    """It creates no object per copy, since those would trigger garbage collections."""
+    invalid, unexplained, missed, unfenced = (_AddressesByServer(list) for _ in range(4))
+    blocks = sorted(state.open_blocks.values(), key=attrgetter("address"))
+    for block in sorted(blocks, key=attrgetter("start")):
+        address, start, suspects = block.address, block.start, block.suspects
+        servers = block.list_pending_servers()
+        for server in block.right_reads if block.is_unfenced and not servers else ():
+            unfenced[server].append(address)
+        for server in servers:
+            if server in suspects and suspects[server].is_invalid:
+                invalid[server].append(address)
+            elif start <= fault_ends.get(server, 0) or server == NO_SERVER:
+                missed[server].append(address)
+            elif server in suspects:
+                unexplained[server].append(address)
+    return _PendingCopies(invalid, unexplained, missed, unfenced)

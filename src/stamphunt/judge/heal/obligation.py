@@ -3,6 +3,8 @@
 An obligation first collects evidence. `decide_result` weighs it once the faults are known.
 """
 
+from collections.abc import Sequence
+
 from msgspec import Struct
 
 from stamphunt.clock.machine import NANOSECONDS_PER_SECOND
@@ -127,9 +129,11 @@ class BlockObligation(Struct, array_like=True):
             for read in self.wrong_reads
         )
 
-    def list_pending_servers(self) -> list[int]:
+    def list_pending_servers(self) -> Sequence[int]:
         """Return those whose copy the last read did not find right, and NO_SERVER if one lacks."""
         servers = self.location.servers if self.location else ()
+        if not (self.right_reads or self.suspects):
+            return servers
         pending = [server for server in servers if server not in self.right_reads]
         return pending + [NO_SERVER] * (NO_SERVER in self.suspects)
 
