@@ -107,3 +107,13 @@ def test_queued_block_precedes_the_backlog_once_the_rule_has_a_suspect():
     log.write(1)
     log.read(2.2, STALE)
     assert schedule.take_due_watches(convert_time(2.4), 0)[0].address == ADDRESS
+
+
+def test_matched_block_is_read_again_if_a_slower_pass_finds_it_wrong_before_the_rule_does():
+    _, schedule = create_schedule()
+    watch = schedule.add_write(ADDRESS, convert_time(1), NEW)
+    found = BlockObservation(ADDRESS, LOCATION, (NEW,) * 3)
+    schedule.record_read(watch, found, convert_time(2), True)
+    assert schedule.take_due_watches(convert_time(3), convert_time(1)) == []
+    schedule.record_read(watch, BlockObservation(ADDRESS, LOCATION, STALE), convert_time(3), False)
+    assert schedule.take_due_watches(convert_time(4), convert_time(1)) == [watch]

@@ -58,7 +58,8 @@ class ReadSchedule:
         self._faulty_servers: set[int] = set()
         self._budget_time = 0  # until which the reads so far have used up the rate
         self._ids = itertools.count()
-        # Heaps of (due_at, entry_id, address), and of (priority, entry_id, address).
+        # Heaps of (key, entry_id, address). The keys are recorded_at, due_at and the priority.
+        self._unjudged: list[tuple[int, int, int]] = []
         self._waiting: list[tuple[int, int, int]] = []
         self._due: list[tuple[_ReadPriority, int, int]] = []
         self._known_state: HealState | None = None  # a replay or a new period replaces it
@@ -99,14 +100,15 @@ class ReadSchedule:
         blocks, watches, selected = self._checker.state.open_blocks, self.watches, []
         violated, self.needs_rapid_passes = self._checker.state.violations.watched, False
         self._apply_changes(now)
-        self._move_due_entries(now)
+        self._move_due_entries(now, judged_position)
         self._budget_time = max(self._budget_time, now - _MAX_BLOCKS_PER_PASS * _BLOCK_INTERVAL)
         while self._budget_time < now and (watch := self._pop_due_watch(now)):
             is_judged = watch.recorded_at < judged_position
             if is_judged and watch.address not in blocks and watch.address not in violated:
                 del watches[watch.address]
             elif watch.is_matched and not is_judged:
-                self._enqueue_watch(watch, now + self._interval)
+                watch.due_at = now + self._interval
+                heapq.heappush(self._unjudged, (watch.recorded_at, watch.entry_id, watch.address))
             elif watch.retry_at > now and not (
                 (block := blocks.get(watch.address)) and block.suspects
             ):
@@ -161,6 +163,8 @@ class ReadSchedule:
         last, watch.last, watch.is_urgent = watch.last, found, False
         watch.recorded_at = end if is_match else min(watch.recorded_at, end)
         watch.unread_since = min(watch.unread_since, end) if UNREADABLE in found.contents else NEVER
+        if watch.is_matched and not is_match:  # it no longer waits for the rule
+            self._enqueue_watch(watch, watch.due_at)
         watch.is_matched = is_match
         watch.retry_at *= watch.unread_since < NEVER
         is_moved = found.location_after not in (None, found.location)
@@ -191,12 +195,15 @@ class ReadSchedule:
                 self.add_write(address, start, None).recorded_at = 0
         changed.clear()
 
-    def _move_due_entries(self, now: int) -> None:
+    def _move_due_entries(self, now: int, judged_position: int) -> None:
+        while self._unjudged and self._unjudged[0][0] < judged_position:
+            if watch := self._get_watch(*heapq.heappop(self._unjudged)[1:]):
+                self._enqueue_watch(watch, watch.due_at)
         while self._waiting and self._waiting[0][0] <= now:
             _, entry_id, address = heapq.heappop(self._waiting)
             if watch := self._get_watch(entry_id, address):
                 heapq.heappush(self._due, (self._compute_priority(watch), entry_id, address))
-        for heap in self._waiting, self._due:
+        for heap in self._unjudged, self._waiting, self._due:
             if len(heap) > _MAX_ENTRIES_PER_WATCH * len(self.watches):
                 self._remove_invalid_entries(heap)
 
