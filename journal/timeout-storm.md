@@ -42,6 +42,30 @@ is busiest at the same times. A forked process costs two ports. It also lets hos
 `test_deadline_of_a_write_is_enforced_while_no_judge_has_its_shard[judge_outage]` pass. A test that kills only judges no longer causes a failover:
 `test_separate_clocks.py` and the ordering simulation do, and `HistoryCluster` keeps each clock in its judge's process for that purpose.
 
+## The observer in a live run
+
+On 32 idle cores, the live run had a lag p99 of 19 s and paused for 39 of 100 s. The benchmark has no observer and no polls, and showed 0.25 s.
+A live run with three shards, each with its full share, was then profiled with py-spy at a load average of 100 to 400. It paused for 41 s
+and had no replay.
+
+| Share of the event loops' samples, in 20 s | During the storm | From its end on |
+|---|---|---|
+| `take_due_watches`, which scanned all watches in each pass and sorted the due ones | 43% | 25% |
+| The polls' scan for holds and the backlog | 20% | 25% |
+| Judging, with the heal rule | 15% | 30% |
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| Heaps of watches. The rule reports the addresses that it changes | 100 passes over 30,000 due blocks | 6.6 CPU-s | 0.6 CPU-s |
+| The same | 100 passes over 30,000 blocks that wait for the end of a fault | 3.0 CPU-s | 2.1 CPU-s |
+| Holds and backlog create no tuple per copy | One scan of 30,000 obligations | 262 ms | 116 ms |
+| Prefix sums of the stalls in `_extend_window`, which had 13% during the storm | Not timed | One step per stall | Binary searches |
+| A matched block waits in a heap until the rule reaches it | Not timed | One visit per pass | One visit |
+
+Each figure is one run. The old and the new code chose the same blocks in the same order in those passes, and had the same results for 41 random
+sets of obligations and 100,000 random sets of stalls. A second live run, without the last change, was stopped at 58% with lags of up to 10 s.
+At a load average of 270 that says little, since it lagged by 7 s before the storm. `take_due_watches` still had 31% of its samples.
+
 ## Wrong guesses
 
 - A hot block with 28,000 unknown versions looked quadratic in the judge. The judge took under 2 s for the whole log.
@@ -53,4 +77,5 @@ is busiest at the same times. A forked process costs two ports. It also lets hos
 - One observation of thousands of blocks is one step of the heal rule: up to 1.6 s in the recorded log.
 - Each release still passes over the events that end abandoned reads, which wait for 30 s: about 1 ms per batch at 150,000 events.
   `list_unreported_writes` scans the table while a host is silent, in 6 ms instead of 22.
-- No live run has been measured since these changes.
+- A poll's scan still follows the open obligations, and a block that waits for the end of a fault gets a new deadline four times per heal window.
+- No live run on an idle machine has been measured since the observer's heaps.
