@@ -9,6 +9,7 @@ from msgspec import structs
 from stamphunt.audit.expected import address_groups
 from stamphunt.audit.scanner import readback, scan
 from stamphunt.audit.scheduler import sweep
+from stamphunt.audit.scheduler.comparator import Comparator
 from stamphunt.model.content import PREFILL_STAMP, split_stamp
 from stamphunt.model.findings import Stamp
 from stamphunt.model.layout import make_address
@@ -313,7 +314,15 @@ async def test_million_bad_blocks_are_counted_exactly(tmp_path):
     assert "corrupt_block" in {finding.kind for finding in cluster.ledger.findings}
 
 
-async def test_cost_of_a_sparse_store_follows_the_written_bytes(tmp_path):
+async def test_cost_of_a_sparse_store_follows_the_written_bytes(tmp_path, monkeypatch):
+    # A suspect that the first comparison leaves undecided is read once more, on each copy.
+    rechecked, recheck_blocks = [], Comparator.recheck_blocks
+
+    def record_recheck(self, undecided, *arguments):
+        rechecked.extend(undecided.observation.addresses.tolist())
+        return recheck_blocks(self, undecided, *arguments)
+
+    monkeypatch.setattr(Comparator, "recheck_blocks", record_recheck)
     options = {"file_blocks": 1 << 31, "file_count": 16, "unit_blocks": 256, "prefill_fraction": 0}
     async with start_cluster(tmp_path, replica_sets=((0, 1, 2), (0, 1, 3)), **options) as cluster:
         addresses = [make_address(index, index * 123_456_789) for index in range(16)]
@@ -328,7 +337,9 @@ async def test_cost_of_a_sparse_store_follows_the_written_bytes(tmp_path):
     assert_complete(progress)
     assert progress.replica_blocks_verified == 3 * 16  # one copy is lost, and one block is extra
     assert progress.replica_blocks_holes == (3 * 16 << 31) - 3 * 16
-    assert sum(progress.audited_bytes_by_server.values()) < (64 + len(polls)) * 4096
+    assert len(rechecked) <= 4
+    max_block_count = 64 + len(polls) + 3 * len(rechecked)
+    assert sum(progress.audited_bytes_by_server.values()) < max_block_count * 4096
     assert cluster.list_findings() == [
         ("corrupt_block", cold, [1]),
         *(("missing_replica", make_address(5, block), [0]) for block in (0, 256, 5 * 123_456_789)),
