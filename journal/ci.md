@@ -81,6 +81,16 @@ Three things failed:
 
 At a load average of 390, four more tests failed on timeouts or judge lag, and a worker got a SIGTERM, probably from outside the suite.
 
+## Admission by idle processors
+
+With other jobs on the machine and a load average over 300, three tests failed within the first 13%, all for lack of processor time. A slow test now starts only while
+under 85% of the processors are busy, or after 30 s. Its gain was not measured by itself.
+
+`test_cost_of_a_sparse_store_follows_the_written_bytes` failed in 4 of 78 runs, with three at once on two cores. The first guess was the observer's polls, and was wrong: the final audit
+sometimes leaves a suspect undecided, and reads it once more. The test now allows for that, at most once per suspect, and passed 42 of 42.
+
+`.ci/minimum-versions` waits for the quick tests before its default run, and accepts unobserved heals like the tests in real time.
+
 ## What was rejected
 
 - A scheduler that admits tests by their recorded CPU need. It would replace xdist's, and with tests

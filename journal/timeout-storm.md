@@ -66,6 +66,17 @@ Each figure is one run. The old and the new code chose the same blocks in the sa
 sets of obligations and 100,000 random sets of stalls. A second live run, without the last change, was stopped at 58% with lags of up to 10 s.
 At a load average of 270 that says little, since it lagged by 7 s before the storm. `take_due_watches` still had 31% of its samples.
 
+## Live runs on an idle machine
+
+`timeout_storm.toml` on 32 cores, with the output directory on a tmpfs, alternately. All runs passed, with no finding and no failover of the clock.
+
+| Version | Lag p99, s | Paused, s | Acknowledged writes, thousands | Checker CPU-s |
+|---|---|---|---|---|
+| 2d096e4 | 8.8, 8.4, 6.5 | 17.9, 4.6, 3.2 | 628, 704, 748 | 3,158, 3,476, 3,473 |
+| The heal rule, before the observer's heaps | 19.1, 16.8, 20.8 | 41.4, 37.2, 38.6 | 366, 360, 372 | 2,021, 2,051, 2,173 |
+
+The offline benchmark's 0.25 s was misleading, because it has no observer and no polls.
+
 ## Wrong guesses
 
 - A hot block with 28,000 unknown versions looked quadratic in the judge. The judge took under 2 s for the whole log.
