@@ -89,6 +89,8 @@ under 85% of the processors are busy, or after 30 s. Its gain was not measured b
 `test_cost_of_a_sparse_store_follows_the_written_bytes` failed in 4 of 78 runs, with three at once on two cores. The first guess was the observer's polls, and was wrong: the final audit
 sometimes leaves a suspect undecided, and reads it once more. The test now allows for that, at most once per suspect, and passed 42 of 42.
 
+A whole run of 8c709171 took 1,277 s, with about 90% of the processors busy. Other jobs took four cores for five minutes of it.
+
 `.ci/minimum-versions` waits for the quick tests before its default run, and accepts unobserved heals like the tests in real time.
 
 ## What was rejected

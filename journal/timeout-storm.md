@@ -74,6 +74,7 @@ At a load average of 270 that says little, since it lagged by 7 s before the sto
 |---|---|---|---|---|
 | 2d096e4 | 8.8, 8.4, 6.5 | 17.9, 4.6, 3.2 | 628, 704, 748 | 3,158, 3,476, 3,473 |
 | The heal rule, before the observer's heaps | 19.1, 16.8, 20.8 | 41.4, 37.2, 38.6 | 366, 360, 372 | 2,021, 2,051, 2,173 |
+| With the heaps, on a busier host and not alternated | 12.9, 10.0, 10.9 | 24.8, 26.9, 28.1 | 475, 531, 523 | 2,760, 2,426, 2,626 |
 
 The offline benchmark's 0.25 s was misleading, because it has no observer and no polls.
 
@@ -89,4 +90,4 @@ The offline benchmark's 0.25 s was misleading, because it has no observer and no
 - Each release still passes over the events that end abandoned reads, which wait for 30 s: about 1 ms per batch at 150,000 events.
   `list_unreported_writes` scans the table while a host is silent, in 6 ms instead of 22.
 - A poll's scan still follows the open obligations, and a block that waits for the end of a fault gets a new deadline four times per heal window.
-- No live run on an idle machine has been measured since the observer's heaps.
+- **The live storm lags and pauses more than at 2d096e4,** and misses every goal but that for the clock.

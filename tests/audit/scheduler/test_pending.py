@@ -58,6 +58,7 @@ async def test_absent_server_is_named_and_holds_up_no_other_set(tmp_path, cause)
     async with start_cluster(tmp_path, **options) as cluster:
         await cluster.write(7, servers=[0, 2])
         await cluster.write(make_address(1, 7), servers=[4, 5])
+        await cluster.investigator.locator.cache.refresh()  # as a run does before its faults
         if cause == "fault":
             cluster.faults.begin_fault(1)
         else:
