@@ -37,3 +37,13 @@ and with their process stopped for up to 3.5 s about once a second.
 | `test_failover.py` | A coordinator killed before it had saved the wipe's `block_writes` left no fault with an effect | It waits for that count |
 | `test_updates.py` | Kills between a status and the stop let the stopped run's status satisfy the wait for the resumed one | It counts after the stop |
 | `test_whole_run.py` | A stall during its only kill, of 1 s, left that without effect | The kill repeats until one has met writes. `min_fault_fraction` is 0, because `finish` can coincide with a repetition |
+
+**A second reading of five later changes.**
+
+| Test | Result |
+|---|---|
+| `test_absent_server_is_named_and_holds_up_no_other_set` | Its assertions are unchanged. The old order, a first placement query during a fault, leaves the other set's copy pending, not passed. That is a known issue |
+| `test_cost_of_a_sparse_store_follows_the_written_bytes` | It allows at most 12 more block reads, each for a counted recheck. Reading one hole's extent would take 256 |
+| `test_lost_heal_is_found_without_any_client_read` | It no longer sees a read of the load after the last sample. It newly requires that the audit made the finding, and that no read made one, which is its claim |
+| `test_faults_that_fall_due_in_a_pause_of_the_coordinator_follow_it` | Its predecessor required the defect. It needs 30 of 34 faults, where the defect gave 14, and `test_verdict.py` has the limit |
+| `.ci/minimum-versions` | Accepting unobserved heals is sound, because their reasons are checked. But it had come to ignore the exit code, so a crash or a hang after the verdict passed. It now requires the verdict's code |

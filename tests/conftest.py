@@ -3,6 +3,7 @@ import inspect
 import os
 from pathlib import Path
 
+import hypothesis
 import pytest
 import uvloop
 
@@ -16,6 +17,8 @@ DEFAULT_SLOW_SECONDS = 60
 
 # Otherwise each process that imports NumPy starts a thread per core, and these spin for a while.
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
+# This built-in profile has fixed seeds, and no limits on the time of an example.
+hypothesis.settings.load_profile("ci")
 
 
 def pytest_addoption(parser):

@@ -216,7 +216,7 @@ JSON_VALUES = st.recursive(
 )
 
 
-@settings(max_examples=300, deadline=None, derandomize=True, database=None)
+@settings(max_examples=300)
 @given(process=TOKENS, value=TOKENS, extra=JSON_VALUES)
 def test_tokens_equal_the_json_values(process, value, extra):
     event = {"extra": extra} | make_event("ok", "read", process, value)
