@@ -1,7 +1,37 @@
 # Where the time goes
 
 **Question for separate machines.** On 32 cores, 400 servers and 5,000 clients reach half of the rate, with every core busy, so no
-phase's time there says anything about the product. The heal rule, standbys and terms have never run at that shape with real round trips.
+phase's time there says anything about the product. The heal rule, standbys and terms had never run at that shape with real round trips.
 At 20,000 writes/s: which phases are long, do the machines compute or wait, and does a correct store pass?
 
-The last such run had 168 of 206 cores busy and counted half of its time as stalled, so this one has 284.
+**Method.** `benchmarks.full_shape` and `benchmarks.time_profile`, on 39 virtual machines with 284 cores: a coordinator and 6 history nodes with 4
+each, and 14 client and 18 server machines with 8. The round trip was 3 to 6 ms, through tunnels that use the machines' cores, and processors
+differ by up to a factor of 2. The numbers of servers and clients and the rate are the brief's. The duration and the stored bytes are not:
+the largest machine has 32 GiB of disk. Samples are 2 s apart. Each table is one run.
+
+## Before any change: commit 6fb56ce2
+
+180 s of load, 48 GiB of prefilled replicas, 40 parallel fault sequences, a heal window of 33.5 s. The verdict was **`inconclusive`**, with no finding.
+Shares are of the cores of the machines that had work, up to the 90% mark.
+
+| Phase | Seconds | Limit | Half / 90% / last finished, s | Computing | Network interrupts | Disk | Taken by the host | Waiting | For what, and why the last were last |
+|---|---|---|---|---|---|---|---|---|---|
+| Start | 6 | 2 | 6 / 6 / 6 | 57% | 2% | 0% | 9% | 31% | Forks and TLS handshakes. No tail |
+| Prefill | 34 | 3 | 26 / 29 / 34 | 36% | 2% | 1% | 11% | 49% | Clients wait for the store's servers, which use 31 to 60 cores |
+| Load | 180 | 180 | 140 / 169 / 173 | 26% | 2% | 1% | 9% | 63% | **For the judges: paused for 129 s.** 664,000 of 3.6 million writes |
+| Drain | 2 | 1 | 2 / 2 / 2 | 25% | 1% | 1% | 14% | 58% | |
+| Heal window | 93 | 33.5 | 92 / 93 / 93 | 6% | 0% | 0% | 3% | 90% | 59 s for the judges to close the writers, and only then the window |
+| Final audit | 68 | 4 | 59 / 64 / 66 | 13% | 1% | 1% | 6% | 80% | Five steps in sequence, two of which read everything. The last was a history node that lost 39% to its host |
+| Total | 383 | 224 | | | | | | | |
+
+The limits: one import of the program; 48 GiB written, and 56 GiB read once, at 1 GB/s on each of 18 disks; the load and the window as configured.
+A write took 235 ms at the median and 4.2 s at p99, against two round trips and a sync, about 8 ms. The judge lag p99 was 67 s.
+
+A control run with 2 parallel sequences, 50 s of load and no prefill passed, at a median of 17,731 writes/s (120 ms; p99 7.4 s).
+
+| Cores in its load | Clients | Scanners | Relays | Judges | Scripted files | Journals | Others | The checker | etcd | The store |
+|---|---|---|---|---|---|---|---|---|---|---|
+| | 18.7 | 4.1 | 3.6 | 3.0 | 2.0 | 1.6 | 1.4 | 34.4 | 2.2 | 71.3 |
+
+**Conclusion.** No phase has a long tail. The machines mostly wait, and for six processes: with 600 faults a minute, the heal rule took 45% of a
+judge's samples and its observer 15%. After the load they wait for steps that run one after another.
