@@ -2,7 +2,7 @@
 
 **Problem.** A waiver's `action` must keep covering the damage that a fault left, in `verify` and in continuations, and no other
 damage. The collector inferred that from all earlier findings and three stored corrections: what a verification still found,
-what a last comparison found repaired, and digests of scripted files. Each fix since [the first](bug-waived-damage-fails-continuation.md)
+what a last comparison found repaired, and digests of scripted files. Each fix since [the first](bugs/waived-damage-fails-continuation.md)
 added a case. The default was "still waived", so each gap was a wrong `pass`:
 
 - Damage of a scripted file that only a client had reported covered all further damage of that file.

@@ -11,7 +11,7 @@ each other's writes.
 | Record the directory's inode | Chosen. A rename keeps it, and a copy does not |
 
 A copy whose original is gone may be a move to another disk or an artifact of a CI job. The inode cannot say whether it is
-current. [A counter](bug-restored-copy-without-a-counter.md) in the user's state directory did, but only on one machine: in a new
+current. [A counter](bugs/restored-copy-without-a-counter.md) in the user's state directory did, but only on one machine: in a new
 container, `clean --moved` of an old artifact deleted the continuation's files. The owner record replaces that counter.
 
 ## The owner record

@@ -27,7 +27,7 @@ Only the last was built. Details that mattered:
   file. Each one holds a hard link to its file.
 - **Names are durable in order,** as in a journaling file system. Reverting any subset would be closer
   to what POSIX allows, but has no obvious meaning for chains of renames. The order holds only between
-  [changes that depend on each other](bug-sync-commits-other-directories.md).
+  [changes that depend on each other](bugs/sync-commits-other-directories.md).
 - **The cost.** The first version created and deleted an undo file per commit. They are now reused.
   Servers' CPU milliseconds per write and read on ext4, in three alternating runs of
   `benchmarks.filestore --only requests`: 2.9, 2.9 and 2.5 without the emulation; 4.2, 4.1 and 3.4 with

@@ -30,7 +30,7 @@ the reference clock at once, and each subset that can be down had got its own re
   healed fault, and a judge lag of 4.8 s. A fault now answers only for its own server's copy.
 - **A false violation on clusters.** The stage defers a write's begin until an end on its block, so the judge did not know a
   running write whose stamp a read had found. It showed in 1 of 8 runs, and never in the simulation, which has one clock.
-  A message now waits for the deferred begins of writes: see bug-message-between-two-writes.md.
+  A message now waits for the deferred begins of writes: see bugs/message-between-two-writes.md.
 - **The rule starved the judge,** which independent testers (models) found. Every fault update decided every waiting read again.
   Then, on an overloaded machine, a lagging judge made all hosts look silent, so the observer read every planned write. Caps
   on single sources were not enough: `WorkBudget` now sheds whole passes.

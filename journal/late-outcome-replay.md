@@ -6,7 +6,7 @@ A dropped host's outcomes, and a reply that comes over 30 s after its timeout, a
 a "slow path": a second, empty judge got a selection of the log's entries for the affected blocks, and its results were patched
 into the first judge through six methods (`retire_stamp`, `admit_violation`, `record_late_read` and others).
 
-Each selection rule was a way to miss something. Several `bug-*.md` entries each added one, and three expected failures remained:
+Each selection rule was a way to miss something. Several `bugs/*.md` entries each added one, and three expected failures remained:
 the second judge lacked writers' fences, neither judge saw a read that spanned the replay, and the two gave one read two kinds.
 The heal rule never learned the true time of a late write.
 

@@ -14,7 +14,7 @@ confirmed if a reply of the same script was flagged in the same respect. Neither
 | Sharded GlusterFS with write-behind | 30 s | 206 | 40 `wrong_size`, 5 `corrupt_block`, 4 `lost_write`, 2 `missing_file`, 1 `stale_read` | 1 `lost_write` |
 
 The last came from the audit of the bricks, which the replay does not see. It was
-[a false finding](bug-deleted-file-read-as-shard.md). Two other kinds came from that audit in an earlier run, and remain
+[a false finding](bugs/deleted-file-read-as-shard.md). Two other kinds came from that audit in an earlier run, and remain
 unconfirmed: a `corrupt_block`, and a `wrong_size` after a rename.
 
 The replay also flagged 9, 25 and 15 scripts without a finding. It is stricter than the contract: it allows no size
@@ -23,4 +23,4 @@ one of these. They were not examined one by one.
 
 **Empty `replicas`.** In an earlier run, 1 of 32 CephFS findings had none: its script's next steps deleted the
 file. So did 5 of 11 on MooseFS, all for old bytes at offset 0 where zeros belong, presumably in a hole without a chunk.
-That CephFS run also showed [a correct copy that was blamed](bug-running-script-blames-a-copy.md).
+That CephFS run also showed [a correct copy that was blamed](bugs/running-script-blames-a-copy.md).

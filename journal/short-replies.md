@@ -1,7 +1,7 @@
 # Every short reply is a read of its own
 
 **Problem.** The history had one result per request, but a read can have many replies. Five fixes
-([1](bug-block-joined-from-short-reads.md), [2](bug-unjudged-pieces.md), [3](bug-short-read-lost-by-a-kill.md)) made the
+([1](bugs/block-joined-from-short-reads.md), [2](bugs/unjudged-pieces.md), [3](bugs/short-read-lost-by-a-kill.md)) made the
 session guess which bytes to pass on: 16 repeated reads, three paddings, a second version, and a timer of 50 ms. Three expected
 failures showed what that still hid: a third version, a flipped bit in a piece's last word, and a piece before a kill.
 

@@ -6,7 +6,7 @@ and left the store as it was. With every finding waived, its evidence could only
 
 | Option | Result |
 |---|---|
-| Do not require those parts after a later waiver | Rejected: [the gate once did that](bug-gate-skips-closing-probes.md), and passed a store that refused all writes |
+| Do not require those parts after a later waiver | Rejected: [the gate once did that](bugs/gate-skips-closing-probes.md), and passed a store that refused all writes |
 | Require `--probe-on-fail` | Rejected: the user learns of the need when the run is over |
 | Let `finish` collect the rest after the waiver | Not built: it needs the store, unchanged, days later |
 | Every run collects all evidence, and its probes avoid the damage | Chosen |
