@@ -14,6 +14,7 @@ from stamphunt.judge.heal.backlog import compute_backlog
 from stamphunt.judge.heal.checker import WRITE_DTYPE, HealChecker, JudgedObservation, PeriodChange
 from stamphunt.judge.heal.copies import BlockState
 from stamphunt.judge.heal.holds import HoldPolicy
+from stamphunt.judge.heal.index import ObligationIndex
 from stamphunt.judge.heal.records import (
     BlockObservation,
     MatchSummary,
@@ -54,6 +55,7 @@ class ShardModel:
         period = ObservationPeriod(0, True, Instant(SECOND, 1), WINDOW_SECONDS, 3)
         self.checker.apply_record(PeriodChange(period, 0))
         self.schedule = ReadSchedule(self.checker, SECOND)
+        self._index = ObligationIndex(self.checker)
         self.log_bytes = 0
 
     def apply_faults(self, now):
@@ -95,8 +97,8 @@ class ShardModel:
         states = [BlockState([NEW], self._blocks[item.address][1] - 1) for item in blocks]
         self.checker.apply_record(JudgedObservation(read, states, now + 2))
         build_report(self.checker, len(self.checker.state.heal_results))
-        HoldPolicy(6).list_held_blocks(self.checker.state)
-        compute_backlog(self.checker)
+        HoldPolicy(6).list_held_blocks(self._index)
+        compute_backlog(self._index)
 
     def _read_block(self, watch, now):
         location, _, missed = self._blocks[watch.address]

@@ -11,6 +11,7 @@ from stamphunt.judge.heal.checker import (
     PeriodChange,
 )
 from stamphunt.judge.heal.copies import BlockState
+from stamphunt.judge.heal.index import CopyGroup, ObligationIndex
 from stamphunt.judge.heal.records import BlockObservation, ObservationPeriod, ReplicaObservation
 from stamphunt.judge.heal.reports import build_report, sum_reports
 from stamphunt.model.fault_log import (
@@ -33,12 +34,22 @@ def convert_time(seconds):
     return round((1000 + seconds) * 1e9)
 
 
+def list_index_entries(index):
+    index.apply_changes()
+    return {
+        (group, server): (time, list(index.iterate_addresses(group, server)))
+        for group in CopyGroup
+        for server, time in index.get_oldest_times(group).items()
+    }
+
+
 class HealLog:
     """Applies each record to a checker, and to one that is restored from a checkpoint each time."""
 
     def __init__(self, get_instant=lambda seconds: Instant(convert_time(seconds), 1), is_open=True):
         self.get_instant = get_instant
         self.checker, self._checkpoint = HealChecker(), msgpack.encode(HealState())
+        self.index = ObligationIndex(self.checker)
         self.results = []
         self.stamps, self.changed_at, self.flags = [OLD], 0, 0
         if is_open:
@@ -48,6 +59,7 @@ class HealLog:
         restored = HealChecker(msgpack.decode(self._checkpoint, type=HealState))
         results = self.checker.apply_record(record)
         assert restored.apply_record(record) == results
+        assert list_index_entries(self.index) == list_index_entries(ObligationIndex(restored))
         self._checkpoint = msgpack.encode(restored.state)
         self.results += results
 

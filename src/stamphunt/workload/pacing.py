@@ -12,7 +12,6 @@ MAX_PLAN_SECONDS = MIN_PLAN_SECONDS + 1.0
 PERMIT_SECONDS = 6.0  # clients stop this long after the last scan that the journal confirmed
 # Older requests are dropped, so that a long stall is not followed by an equally long overload.
 MAX_BACKLOG_SECONDS = 5.0
-MAX_SCAN_INTERVAL_SECONDS = 1.0
 _GROUPS_PER_SECOND = 2000
 # Of the rate that the spools are sized for: the most that `stamphunt update` may set, and the most
 # at which a whole plan fits. The difference comes from the slots for the backlog.

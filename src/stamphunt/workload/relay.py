@@ -16,7 +16,7 @@ from stamphunt.judge.ordering.encoder import BatchEncoder
 from stamphunt.model.output_files import get_spool_directory
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.records import RecordKind
-from stamphunt.model.run import RunSpec
+from stamphunt.model.scan_interval import compute_scan_interval
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.terms import call_coordinator
 from stamphunt.transport.connection import Connection
@@ -37,16 +37,12 @@ from stamphunt.workload.messages import (
     PeerRequest,
     RelayControl,
 )
-from stamphunt.workload.pacing import MAX_SCAN_INTERVAL_SECONDS, PERMIT_SECONDS
+from stamphunt.workload.pacing import PERMIT_SECONDS
 from stamphunt.workload.requests import SECOND
 from stamphunt.workload.server_table import ServerTable
 from stamphunt.workload.spool.host import HostSpools, JournalBatch
 from stamphunt.workload.statistics import RelayStatistics
 
-_SCAN_INTERVAL_SECONDS = 0.25
-_UNTHROTTLED_SCAN_INTERVAL_SECONDS = 0.025
-# Of all hosts together. A scan costs one append per shard, however few records it finds.
-_SCANS_PER_SECOND = 40
 _MIN_INTERVAL_SECONDS = 0.02
 # Beyond this, a replacement would wait for the journal while the request that it replaces is due.
 _SLOW_JOURNAL_SECONDS = 0.2
@@ -63,15 +59,6 @@ async def run_relay(context: NodeContext) -> None:
         journal.close()
 
 
-def _compute_scan_interval(spec: RunSpec) -> float:
-    workload = spec.scenario.workload
-    is_throttled = workload.block_writes_per_second > 0
-    interval = _SCAN_INTERVAL_SECONDS if is_throttled else _UNTHROTTLED_SCAN_INTERVAL_SECONDS
-    if is_throttled:
-        interval = max(interval, workload.host_count / _SCANS_PER_SECOND)
-    return min(max(interval, spec.scenario.checker.batch_delay), MAX_SCAN_INTERVAL_SECONDS)
-
-
 class Relay:
     def __init__(self, context: NodeContext, append_records: AppendRecords) -> None:
         """`append_records` has the guarantees of `JournalClient.append`."""
@@ -79,7 +66,7 @@ class Relay:
         directory = get_spool_directory(context.machine_directory, context.index)
         directory.mkdir(parents=True, exist_ok=True)
         self._context = context
-        self._scan_interval = _compute_scan_interval(spec)
+        self._scan_interval = compute_scan_interval(spec.scenario)
         self._encoder = BatchEncoder(context, directory)
         self._journal_sender = JournalSender(
             self._encoder, append_records, self._handle_confirmation

@@ -10,6 +10,7 @@ from stamphunt.model.evidence import OutcomeCounts
 from stamphunt.model.histogram import create_histogram, get_bucket
 from stamphunt.model.placement import Placement, compute_extent
 from stamphunt.model.records import RecordKind
+from stamphunt.model.scan_interval import MAX_SCAN_INTERVAL_SECONDS
 from stamphunt.model.scenario import WorkloadSettings
 from stamphunt.runtime.jit import kernel, subroutine
 from stamphunt.workload.messages import (
@@ -19,7 +20,6 @@ from stamphunt.workload.messages import (
     LoadCounts,
     UnlocatedOutcomes,
 )
-from stamphunt.workload.pacing import MAX_SCAN_INTERVAL_SECONDS
 from stamphunt.workload.requests import SECOND
 from stamphunt.workload.server_table import ServerTable
 from stamphunt.workload.spool.layout import EventArray

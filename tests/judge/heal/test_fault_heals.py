@@ -178,7 +178,7 @@ def test_wrong_block_is_held_once_its_server_has_half_of_what_it_missed(
     log.set_state(2, [NEW])
     log.observe(6, [BlockObservation(100, LOCATION, RIGHT if healed_count else (NEW, NEW, 0))])
     log.read(7, STALE)
-    assert HoldPolicy(limit, held_fraction=0).list_held_blocks(log.checker.state) == expected
+    assert HoldPolicy(limit, held_fraction=0).list_held_blocks(log.index) == expected
 
 
 def test_fault_is_kept_while_a_read_waits_for_a_silent_machine():

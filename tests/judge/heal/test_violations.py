@@ -157,10 +157,10 @@ def test_overdue_missing_copy_makes_every_server_a_suspect_until_it_is_decided()
     log.write(1)
     log.read(2, RIGHT[:2], SHORT)
     log.fault(9, 20, server=5)
-    assert compute_backlog(log.checker).suspect_servers == [NO_SERVER]
+    assert compute_backlog(log.index).suspect_servers == [NO_SERVER]
     log.read(30.1, RIGHT[:2], SHORT)
     log.update(31)
-    assert compute_backlog(log.checker).suspect_servers == []
+    assert compute_backlog(log.index).suspect_servers == []
     log.read(32, RIGHT, MOVED)
     assert get_violation(log).heal_duration == pytest.approx(12.01e9)
 
@@ -169,14 +169,14 @@ def test_server_is_pending_until_its_sample_and_its_missed_writes_have_matched()
     log = HealLog()
     log.fault(1, None)
     log.write(2)
-    assert compute_backlog(log.checker).checked_at <= convert_time(2)
+    assert compute_backlog(log.index).checked_at <= convert_time(2)
     log.read(3, (NEW, NEW, UNREADABLE))
     log.fault(1, 5)
-    assert compute_backlog(log.checker).pending_times == {2: convert_time(1)}
+    assert compute_backlog(log.index).pending_times == {2: convert_time(1)}
     log.observe(5.5, server_samples={2: 10})
-    assert compute_backlog(log.checker).pending_times == {2: convert_time(2)}
+    assert compute_backlog(log.index).pending_times == {2: convert_time(2)}
     log.read(6, RIGHT)
-    assert compute_backlog(log.checker).pending_times == {}
+    assert compute_backlog(log.index).pending_times == {}
 
 
 def test_share_of_the_missed_blocks_stays_writable_until_half_of_them_have_healed():
@@ -185,11 +185,11 @@ def test_share_of_the_missed_blocks_stays_writable_until_half_of_them_have_heale
     log.set_state(2, [NEW])
     log.observe(3, [BlockObservation(item, LOCATION, STALE) for item in addresses])
     log.fault(1, 5)
-    lost, *others = sorted({*addresses} - {*policy.list_held_blocks(log.checker.state)})
+    lost, *others = sorted({*addresses} - {*policy.list_held_blocks(log.index)})
     assert 20 < len(others) < 60
     healed = [BlockObservation(item, LOCATION, RIGHT) for item in addresses if item != lost]
     log.observe(6, healed)
-    assert policy.list_held_blocks(log.checker.state) == [lost]
+    assert policy.list_held_blocks(log.index) == [lost]
 
 
 def test_block_whose_copies_differ_under_an_unfenced_write_is_held():
@@ -197,9 +197,9 @@ def test_block_whose_copies_differ_under_an_unfenced_write_is_held():
     log.write(1)
     log.set_state(1, [NEW, NEWER], UNFENCED_UNKNOWN)
     log.read(2, (NEWER, NEWER, NEW))
-    assert HoldPolicy(1).list_held_blocks(log.checker.state) == [ADDRESS]
+    assert HoldPolicy(1).list_held_blocks(log.index) == [ADDRESS]
     log.read(3, (NEWER,) * 3)
-    assert not HoldPolicy(1).list_held_blocks(log.checker.state)
+    assert not HoldPolicy(1).list_held_blocks(log.index)
 
 
 def test_invalid_bytes_are_held_first():
@@ -208,7 +208,7 @@ def test_invalid_bytes_are_held_first():
     contents = STALE, (NEW, NEW, CORRUPT), STALE
     location = LocatedExtent((0, 1, 2))
     log.observe(3, [BlockObservation(index, location, item) for index, item in enumerate(contents)])
-    assert HoldPolicy(1).list_held_blocks(log.checker.state) == [1]
+    assert HoldPolicy(1).list_held_blocks(log.index) == [1]
 
 
 def test_check_adds_a_violation_only_if_no_note_has_its_finding():

@@ -9,27 +9,30 @@ import numpy as np
 from msgspec import DecodeError, structs
 
 from stamphunt.journal.client import HistoryLostError, JournalClient
-from stamphunt.judge.heal.deadlines import convert_seconds
+from stamphunt.judge.heal.deadlines import compute_resolution, convert_seconds
 from stamphunt.judge.heal.holds import count_load_blocks
 from stamphunt.judge.heal.records import NO_SERVER, MatchSummary
 from stamphunt.judge.ordering.batch_format import LOOKBACK_RECORDS
 from stamphunt.judge.ordering.entries import decode_entries
-from stamphunt.judge.ordering.rows import concatenate_rows
+from stamphunt.judge.ordering.rows import concatenate_rows, select_rows
 from stamphunt.model.arrays import BoolArray, Int64Array, RecordArray, expand_ranges
 from stamphunt.model.fault_log import FaultUpdate
 from stamphunt.model.layout import FILE_SHIFT
 from stamphunt.model.messages import MessageType, decode_message
 from stamphunt.model.records import RECORD_DTYPE, RecordKind
 from stamphunt.model.run import RunSpec
+from stamphunt.model.scan_interval import compute_scan_interval
 from stamphunt.model.timing import MIN_PLAN_SECONDS
 
 # What first reads may take from one server, so that the load keeps its disk and CPU.
 _BLOCKS_PER_SECOND = 2000
 _BYTES_PER_SECOND = 32 << 20
+_MAX_READ_RECORDS = 1 << 18
 _MAX_WRITES_PER_PASS = 8192
 _MAX_UNCERTAIN_WRITES = 32  # of one pass
 _MAX_LATE_WRITES = 512  # of one pass; each needs a record of its own
 _MIN_BUDGET_SECONDS = 0.25
+_PASS_SECONDS = 0.25  # for a commit, or for the reads of one pass
 _STORED_BLOCKS_PER_SERVER = 2048  # of all shards
 # Damage at rest is lost only on the share of the blocks that a run overwrites.
 _MIN_OVERWRITTEN_SHARE = 0.02
@@ -47,6 +50,8 @@ class NewWrites(NamedTuple):
     stamps: Int64Array
     times: Int64Array
     summary: MatchSummary | None = None
+    # The times of those that the regular batching alone may have kept from a timely read.
+    expired_times: range = range(0)
 
 
 NO_WRITES = NewWrites(*np.zeros((3, 0), np.int64))
@@ -62,8 +67,12 @@ class WriteSampler:
         shard: int,
         log_position: int,
         select_missed: Callable[[Int64Array, Int64Array], BoolArray],
+        interval: float,
     ) -> None:
-        """`select_missed` marks, among addresses with times, the writes to a faulty server."""
+        """`select_missed` marks, among addresses with times, the writes to a faulty server.
+
+        `interval` is the time between two calls of `read_writes`, in seconds.
+        """
         self._select_missed = select_missed
         workload, layout = spec.scenario.workload, spec.layout
         rate = min(_BLOCKS_PER_SECOND, _BYTES_PER_SECOND / layout.block_size)
@@ -71,6 +80,10 @@ class WriteSampler:
         write_rate = workload.spot_checks_per_second * workload.host_count
         self._rate = min(rate, write_rate * sum(workload.write_blocks) / 2) / layout.shard_count
         self._window = convert_seconds(spec.contract.heal_window)
+        seconds = compute_scan_interval(spec.scenario) + interval + _PASS_SECONDS
+        self._max_regular_age = convert_seconds(seconds)  # of a new write; beyond it is an outage
+        deadline_age = self._window + compute_resolution(self._window)
+        self._max_timely_age = deadline_age - convert_seconds(_PASS_SECONDS)
         self._file_count = layout.file_count
         self._journal = journal
         self._shard = shard
@@ -84,6 +97,7 @@ class WriteSampler:
             deque()
         )  # time, addresses, stamps
         self._planned_at = 0
+        self.is_behind = False  # the last call has not reached the end of the log
         self.fault_updates: list[FaultUpdate] = []  # of the same log, until the caller resets it
         self.uncertain_writes: dict[int, int] = {}  # likewise: times of other outcomes, by address
         self._random = np.random.default_rng(shard)
@@ -101,7 +115,7 @@ class WriteSampler:
     ) -> NewWrites:
         """Return the writes since the last call. `fraction` scales the sample, to `min_count`."""
         try:
-            chunk = await self._journal.read(self._shard, self._log_position)
+            chunk = await self._journal.read(self._shard, self._log_position, _MAX_READ_RECORDS)
         except HistoryLostError as error:
             self._log_position, self._tail = error.resume_position, self._tail[:0]
             return NO_WRITES
@@ -113,19 +127,21 @@ class WriteSampler:
                 message = decode_message(chunk.records[index:], 0, self._log_position + index)
                 self.fault_updates.append(message.decode_value(FaultUpdate))
         self._log_position += len(chunk.records)
+        self.is_behind = self._log_position < chunk.committed_position
         self._tail = records[-LOOKBACK_RECORDS:]
         start, self._start = self._start, max(self._start, self._log_position)
         entries = decode_entries(records, self._log_position - len(records))
         is_new = entries["log_position"] >= start
-        entries = entries[is_new & (entries["address"] >> FILE_SHIFT < self._file_count)]
+        is_new &= entries["address"] >> FILE_SHIFT < self._file_count
+        kinds = entries["kind"].copy()
         if self._reads_planned:
-            self._sample_intents(entries[entries["kind"] == RecordKind.WRITE_INTENT], now, fraction)
-        kinds = entries["kind"]
+            intents = select_rows(entries, is_new & (kinds == RecordKind.WRITE_INTENT))
+            self._sample_intents(intents, now, fraction)
         is_uncertain = (kinds > RecordKind.WRITE_ACKNOWLEDGED) & (kinds <= RecordKind.WRITE_FENCED)
-        uncertain = entries[is_uncertain][:_MAX_UNCERTAIN_WRITES]
+        uncertain = entries.take(np.flatnonzero(is_new & is_uncertain)[:_MAX_UNCERTAIN_WRITES])
         addresses = expand_ranges(uncertain["address"], uncertain["count"].astype(np.int64))
         self.uncertain_writes |= dict.fromkeys(addresses[:_MAX_LATE_WRITES].tolist(), now)
-        entries = entries[kinds == RecordKind.WRITE_ACKNOWLEDGED][::-1]
+        entries = select_rows(entries, is_new & (kinds == RecordKind.WRITE_ACKNOWLEDGED))[::-1]
         if not len(entries):
             return NO_WRITES
         counts, times = (
@@ -143,13 +159,18 @@ class WriteSampler:
             is_missed = self._select_missed(addresses, times[owners]) & ~is_sampled
             is_sampled[self._random.permutation(np.flatnonzero(is_missed))[: int(limit)]] = True
         is_late = is_sampled & (times[owners] < now - self._window)
-        is_skipped = is_late & (np.cumsum(is_late) > _MAX_LATE_WRITES)  # they stay unobserved
-        summary = structs.replace(summary, deferred=addresses[is_skipped].tolist())
+        is_skipped = is_late & (np.cumsum(is_late) > _MAX_LATE_WRITES)
+        is_regular = times[owners] >= now - self._max_regular_age
+        summary = structs.replace(
+            summary,
+            unsampled=addresses[is_skipped & is_regular].tolist(),
+            deferred=addresses[is_skipped & ~is_regular].tolist(),  # they stay unobserved
+        )
         is_sampled &= ~is_skipped
         owners = owners[is_sampled]
-        return NewWrites(
-            addresses[is_sampled], entries["operation"][owners], times[owners], summary
-        )
+        expired_times = range(now - self._max_regular_age, now - self._max_timely_age)
+        stamps = entries["operation"][owners]
+        return NewWrites(addresses[is_sampled], stamps, times[owners], summary, expired_times)
 
     def _sample_intents(self, intents: RecordArray, now: int, fraction: float) -> None:
         if not len(intents):

@@ -10,10 +10,11 @@ from typing import Any
 
 from stamphunt.audit.observer.lookahead import FaultLookahead
 from stamphunt.clock.machine import NANOSECONDS_PER_SECOND
-from stamphunt.judge.heal.checker import HealChecker, HealState
+from stamphunt.judge.heal.checker import HealChecker
 from stamphunt.judge.heal.deadlines import Bound, compute_resolution
 from stamphunt.judge.heal.obligation import UNVERSIONED_READ_COUNT, BlockObligation
-from stamphunt.judge.heal.records import NEVER, NO_SERVER, BlockObservation
+from stamphunt.judge.heal.records import NEVER, NO_SERVER, BlockObservation, compute_sample_ranks
+from stamphunt.model.arrays import Int64Array
 from stamphunt.model.content import UNREADABLE, ZEROS
 
 # Each read costs the judge's event loop about 0.1 ms, which a flood of wrong copies must not fill.
@@ -62,9 +63,8 @@ class ReadSchedule:
         self._unjudged: list[tuple[int, int, int]] = []
         self._waiting: list[tuple[int, int, int]] = []
         self._due: list[tuple[_ReadPriority, int, int]] = []
-        self._known_state: HealState | None = None  # a replay or a new period replaces it
-        self._changed_addresses: set[int] = set()  # by the rule, since the last pass
-        checker.report_change = self._changed_addresses.add
+        self._reader_id = object()  # for the rule's changes, which must not keep `self` alive
+        self._unequal: dict[int, Watch] = {}  # by address: those whose copies have differed
         self.watches: dict[int, Watch] = {}
         self.needs_rapid_passes = False  # to confirm an overdue copy without a version
 
@@ -73,13 +73,29 @@ class ReadSchedule:
         watch.start, watch.stamp, watch.recorded_at = start, stamp, NEVER
         watch.retry_at, watch.is_matched = 0, False
         self._enqueue_watch(watch, 0)
+        self._note_unequal_copies(watch)
         return watch
+
+    def list_unequal_blocks(self, judged_position: int) -> list[int]:
+        """Return those whose copies differ in a read that the rule has not reached."""
+        blocks = self._checker.state.open_blocks
+        self._unequal = {
+            address: watch
+            for address, watch in self._unequal.items()
+            if watch.recorded_at >= judged_position
+        }
+        return [address for address in self._unequal if address not in blocks]
 
     def compute_missed_fraction(self) -> float:
         """Return the share of the further unmatched writes that the sample takes."""
         count = self._checker.window // _BLOCK_INTERVAL // _READS_PER_WINDOW
         count = min(max(count, _MAX_BLOCKS_PER_PASS), _FULL_SAMPLE_WATCHES)
         return (count / max(len(self.watches), count)) ** 2
+
+    def select_new_blocks(self, addresses: Int64Array) -> list[int]:
+        """Return the sample of those without a watch. Repeating a call selects no further ones."""
+        is_sampled = compute_sample_ranks(addresses) < self.compute_missed_fraction()
+        return [item for item in addresses[is_sampled].tolist() if item not in self.watches]
 
     def update_faults(self) -> set[int]:
         """Make the blocks of the servers that are back due, and return those that are not."""
@@ -97,16 +113,15 @@ class ReadSchedule:
 
     def take_due_watches(self, now: int, judged_position: int) -> list[Watch]:
         """Return the blocks to read now, and schedule their next reads."""
-        blocks, watches, selected = self._checker.state.open_blocks, self.watches, []
-        violated, self.needs_rapid_passes = self._checker.state.violations.watched, False
-        self._apply_changes(now)
+        blocks, selected = self._checker.state.open_blocks, []
+        self.needs_rapid_passes = False
+        self._apply_changes(now, judged_position)
         self._move_due_entries(now, judged_position)
         self._budget_time = max(self._budget_time, now - _MAX_BLOCKS_PER_PASS * _BLOCK_INTERVAL)
         while self._budget_time < now and (watch := self._pop_due_watch(now)):
-            is_judged = watch.recorded_at < judged_position
-            if is_judged and watch.address not in blocks and watch.address not in violated:
-                del watches[watch.address]
-            elif watch.is_matched and not is_judged:
+            if self._is_closed(watch, judged_position):
+                self._remove_watch(watch)
+            elif watch.is_matched and watch.recorded_at >= judged_position:
                 watch.due_at = now + self._interval
                 heapq.heappush(self._unjudged, (watch.recorded_at, watch.entry_id, watch.address))
             elif watch.retry_at > now and not (
@@ -151,7 +166,8 @@ class ReadSchedule:
         if watch.unread_since < NEVER and not watch.may_flush:
             delay = min(delay, remaining - window // 2)
         is_parked = not watch.is_due and not self._faulty_servers.isdisjoint(servers)
-        delay = min(remaining if is_parked else delay, window // _READS_PER_WINDOW)
+        # `update_faults` makes a parked block due when its server is back.
+        delay = remaining if is_parked else min(delay, window // _READS_PER_WINDOW)
         self._enqueue_watch(watch, now + delay)
         if since == NEVER and watch.unread_since < NEVER:
             # Only a slow or silent scanner keeps it open, and retries must not keep that one slow.
@@ -166,6 +182,7 @@ class ReadSchedule:
         if watch.is_matched and not is_match:  # it no longer waits for the rule
             self._enqueue_watch(watch, watch.due_at)
         watch.is_matched = is_match
+        self._note_unequal_copies(watch)
         watch.retry_at *= watch.unread_since < NEVER
         is_moved = found.location_after not in (None, found.location)
         is_new = watch.is_due and (last is None or last.contents != found.contents)
@@ -174,26 +191,39 @@ class ReadSchedule:
             self._enqueue_watch(watch, 0)
         return watch.is_reread
 
+    def _note_unequal_copies(self, watch: Watch) -> None:
+        if watch.last and len({*watch.last.contents} - {UNREADABLE}) > 1:
+            self._unequal[watch.address] = watch
+        else:
+            self._unequal.pop(watch.address, None)
+
+    def _remove_watch(self, watch: Watch) -> None:
+        del self.watches[watch.address]
+        self._unequal.pop(watch.address, None)
+
+    def _is_closed(self, watch: Watch, judged_position: int) -> bool:
+        state, address = self._checker.state, watch.address
+        is_open = address in state.open_blocks or address in state.violations.watched
+        return watch.recorded_at < judged_position and not is_open
+
     def _enqueue_watch(self, watch: Watch, due_at: int) -> None:
         """This invalidates the previous heap entry of `watch`."""
         watch.due_at, watch.entry_id = due_at, next(self._ids)
         heapq.heappush(self._waiting, (due_at, watch.entry_id, watch.address))
 
-    def _apply_changes(self, now: int) -> None:
-        """Add the rule's new blocks, and compute the priorities of its changed ones again."""
-        state, changed = self._checker.state, self._changed_addresses
+    def _apply_changes(self, now: int, judged_position: int) -> None:
+        """Follow the rule's new and closed blocks, and the priorities of its changed ones."""
+        state, changed = self._checker.state, self._checker.changes.take_addresses(self._reader_id)
         blocks, violated = state.open_blocks, state.violations.watched
-        if state is not self._known_state:
-            self._known_state = state
-            changed.update(blocks, violated, self.watches)
-        for address in sorted(changed):
+        for address in sorted({*blocks, *violated, *self.watches} if changed is None else changed):
             if watch := self.watches.get(address):
-                if watch.due_at <= now:
+                if self._is_closed(watch, judged_position):
+                    self._remove_watch(watch)
+                elif watch.due_at <= now:
                     self._enqueue_watch(watch, watch.due_at)
             elif address in blocks or address in violated:
                 start = blocks[address].start if address in blocks else 0
                 self.add_write(address, start, None).recorded_at = 0
-        changed.clear()
 
     def _move_due_entries(self, now: int, judged_position: int) -> None:
         while self._unjudged and self._unjudged[0][0] < judged_position:

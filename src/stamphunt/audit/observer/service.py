@@ -19,8 +19,8 @@ from stamphunt.audit.observer.protocol import (
 from stamphunt.audit.observer.reader import ScannerReader
 from stamphunt.audit.observer.shard import ObserverServices, ShardObserver
 from stamphunt.judge.heal.backlog import HealBacklog, compute_backlog
-from stamphunt.judge.heal.checker import HealChecker
 from stamphunt.judge.heal.holds import HoldPolicy
+from stamphunt.judge.heal.index import ObligationIndex
 from stamphunt.judge.server_blocks import LIST_SERVER_BLOCKS, MAX_SERVER_BLOCKS
 from stamphunt.judge.service import JudgeService
 from stamphunt.judge.shard_state import ShardState
@@ -32,7 +32,7 @@ logger = logging.getLogger(__name__)
 
 _POLL_SECONDS = 0.1
 _RETRY_SECONDS = 1.0
-_IDLE_SECONDS_PER_SCAN_SECOND = 20  # a scan visits every open obligation
+_IDLE_SECONDS_PER_SCAN_SECOND = 20  # a scan visits every watched violation and missing copy
 _MAX_SCAN_AGE_SECONDS = 2.0
 
 
@@ -101,7 +101,7 @@ class ObserverService:
         is_observing = has_period and consumer.checker.is_observing
         first_sequence = request.first_sequence * (request.instance_id == consumer.instance_id)
         violations = state.violations.list_changes(first_sequence) if has_period else []
-        held, backlog = self._scan_obligations(request.shard, consumer.checker)
+        held, backlog = self._query_index(request.shard, consumer.index)
         held = [*held] if is_observing and not state.failure else []
         read_counts = Counter[int]()
         if observer := self._observers.get(request.shard):
@@ -119,11 +119,13 @@ class ObserverService:
             read_counts=dict(read_counts),
         )
 
-    def _scan_obligations(self, shard: int, checker: HealChecker) -> tuple[list[int], HealBacklog]:
+    def _query_index(
+        self, shard: int, index: ObligationIndex
+    ) -> tuple[list[int], HealBacklog]:
         """Return the held blocks and the backlog. An older backlog only delays a release."""
         if shard not in self._scans or self._scans[shard][0] <= time.monotonic():
             start = time.monotonic()
-            held, backlog = self._holds.list_held_blocks(checker.state), compute_backlog(checker)
+            held, backlog = self._holds.list_held_blocks(index), compute_backlog(index)
             lifetime = _IDLE_SECONDS_PER_SCAN_SECOND * (time.monotonic() - start)
             self._scans[shard] = start + min(lifetime, _MAX_SCAN_AGE_SECONDS), held, backlog
         return self._scans[shard][1:]

@@ -38,6 +38,7 @@ from stamphunt.model.layout import FILE_SHIFT
 from stamphunt.model.messages import MessageType, encode_message
 from stamphunt.model.placement import LocatedExtent
 from stamphunt.model.run import RunSpec
+from stamphunt.model.scan_interval import compute_scan_interval
 
 # A pass interval and two waits for stragglers fit into the resolution of a deadline.
 _INTERVAL_PER_RESOLUTION = 0.4
@@ -48,7 +49,7 @@ _MAX_CALLS_PER_SECOND = 2400  # for new writes, of all shards to all servers
 _MAX_RUNNING_PASSES = 64
 _QUERY_INTERVAL_SECONDS = 1.0  # between fresh queries that no deadline needs
 _MIN_QUERY_TIMEOUT_SECONDS = 2.0
-_MAX_WATERMARK_AGE_SECONDS = 1.0  # then a client host is silent
+_MAX_WATERMARK_DELAY_SECONDS = 0.75  # beyond its scan interval; then a client host is silent
 _MAX_UNREPORTED_WRITES = 1024
 _INITIAL_BLOCKS = 2048
 _SWEPT_BLOCKS = 512
@@ -76,6 +77,7 @@ class _PassBlocks(NamedTuple):
     stamps: Int64Array  # what the copies should hold, or MISSING if that is not known
     write_times: Int64Array  # NEVER for a block that is not among the new writes
     summary: MatchSummary | None
+    expired_times: range  # as in NewWrites
     server_samples: dict[int, Int64Array]
     planned_stamps: Int64Array  # MISSING, unless only a planned write has chosen the block
 
@@ -93,13 +95,18 @@ class ShardObserver:
         self._checker = checker
         self._window_seconds = spec.contract.heal_window
         resolution = compute_resolution(checker.window) / convert_seconds(1)
+        self._max_met_age = checker.window + compute_resolution(checker.window)
         self._interval = min(_INTERVAL_PER_RESOLUTION * resolution, _MAX_INTERVAL_SECONDS)
         self._wait_seconds = min(_WAIT_PER_RESOLUTION * resolution, _MAX_INTERVAL_SECONDS)
         self._query_timeout = max(self._window_seconds / 2, _MIN_QUERY_TIMEOUT_SECONDS)
         self._schedule = ReadSchedule(checker, convert_seconds(self._interval))
         summarized = checker.state.summarized_log_position
         log_position = int(checker.get_unread_writes()["log_position"].min(initial=summarized))
-        self._sampler = WriteSampler(spec, self._journal, shard, log_position, self._select_missed)
+        seconds = len(spec.server_names) * spec.layout.shard_count / _MAX_CALLS_PER_SECOND
+        self._sample_interval = max(min(seconds, self._window_seconds / 4), self._interval * 0.9)
+        self._sampler = WriteSampler(
+            spec, self._journal, shard, log_position, self._select_missed, self._sample_interval
+        )
         self._new_writes: asyncio.Queue[NewWrites] = asyncio.Queue(1)
         self._stored = StoredBlocks(spec)
         self._has_stored_blocks = False
@@ -119,13 +126,7 @@ class ShardObserver:
 
     def list_held_blocks(self) -> list[int]:
         """Return the pinned blocks, and the unequal ones that the rule has not reached."""
-        state = self._checker.state
-        unequal = [
-            address
-            for address, watch in self._schedule.watches.items()
-            if watch.last and watch.recorded_at >= self._ordered.position
-            if address not in state.open_blocks and len({*watch.last.contents} - {UNREADABLE}) > 1
-        ]
+        unequal = self._schedule.list_unequal_blocks(self._ordered.position)
         pinned = [address for addresses in self._pinned.values() for address in addresses]
         return pinned + unequal[: self._hold_limit]
 
@@ -160,16 +161,13 @@ class ShardObserver:
                 await self._wake_up.wait()
 
     async def _follow_writes(self) -> NoReturn:
-        spec = self._spec
-        seconds = len(spec.server_names) * spec.layout.shard_count / _MAX_CALLS_PER_SECOND
-        seconds = max(min(seconds, self._window_seconds / 4), self._interval * 0.9)
         while True:
             size = self._budget.update_fraction(), self._budget.min_count
             writes = await self._sampler.read_writes(self._clock.estimate_time, *size)
             if writes.summary:
                 await self._new_writes.put(writes)
                 self._wake_up.set()
-            await asyncio.sleep(seconds)
+            await asyncio.sleep(0 if self._sampler.is_behind else self._sample_interval)
 
     def _select_missed(self, addresses: Int64Array, times: Int64Array) -> BoolArray:
         """Mark the writes that precede the end of a fault of a last known server."""
@@ -264,9 +262,9 @@ class ShardObserver:
         planned = self._sampler.take_planned_writes(now)
         if not self._budget.is_exceeded():
             self._watch_unreported_writes(now)
-            for address, time in uncertain.items():  # the rule may be behind a silent host
-                if address not in schedule.watches:
-                    schedule.add_write(address, time, None)
+            # The rule may be behind a silent host.
+            for address in schedule.select_new_blocks(np.fromiter(uncertain, np.int64)):
+                schedule.add_write(address, uncertain[address], None)
         watches = {
             item.address: item for item in schedule.take_due_watches(now, self._ordered.position)
         }
@@ -295,6 +293,7 @@ class ShardObserver:
             np.concatenate((stamps, added_stamps)),
             np.concatenate((times, np.full_like(added, NEVER))),
             writes.summary,
+            writes.expired_times,
             samples,
             np.concatenate((np.full_like(addresses, MISSING), planned_stamps)),
         )
@@ -309,7 +308,8 @@ class ShardObserver:
 
     def _watch_unreported_writes(self, now: int) -> None:
         """The clients of a silent host go on with their plans, of which the log has the intents."""
-        age = convert_seconds(_MAX_WATERMARK_AGE_SECONDS + self._budget.get_lag_seconds())
+        seconds = compute_scan_interval(self._spec.scenario) + _MAX_WATERMARK_DELAY_SECONDS
+        age = convert_seconds(seconds + self._budget.get_lag_seconds())
         stage, oldest = self._ordered.stage, now - age
         if self._ordered.is_ordering or not stage.get_host_watermarks():
             return
@@ -318,9 +318,9 @@ class ShardObserver:
         rows = rows[np.argsort(rows["log_position"])[:_MAX_UNREPORTED_WRITES]]
         counts = rows["count"].astype(np.int64)
         addresses, stamps = expand_ranges(rows["address"], counts), np.repeat(rows["key"], counts)
-        for address, stamp in dict(zip(addresses.tolist(), stamps.tolist(), strict=True)).items():
-            if address not in self._schedule.watches:
-                self._schedule.add_write(address, stage.position, stamp)
+        by_address = dict(zip(addresses.tolist(), stamps.tolist(), strict=True))
+        for address in self._schedule.select_new_blocks(np.fromiter(by_address, np.int64)):
+            self._schedule.add_write(address, stage.position, by_address[address])
 
     def _take_server_samples(self, now: int, faulty_servers: set[int]) -> dict[int, Int64Array]:
         """A server's stored blocks are read after its fault, and again at the deadline."""
@@ -388,6 +388,10 @@ class ShardObserver:
         if (is_skipped & ~is_watched).any():
             is_missed = self._select_missed(addresses, batch.write_times) & ~is_stored
             is_unsampled |= is_skipped & ~is_watched & ~is_missed
+        # A match that only the regular batching has made too late leaves the sample.
+        expired, oldest = batch.expired_times, end.time - self._max_met_age
+        is_expired = (expired.start <= times) & (times < min(expired.stop, oldest))
+        is_unsampled |= is_expired & is_match & is_selected & ~is_watched
         watches = zip(batch.watches, is_skipped.tolist(), strict=False)
         skipped = [watch.address for watch, flag in watches if flag and watch.may_flush]
         indexes = np.flatnonzero(is_listed & is_selected & ~is_unsampled)
@@ -434,7 +438,7 @@ class ShardObserver:
         deferred = addresses[~is_selected & (batch.write_times != NEVER)]
         summary = batch.summary and structs.replace(
             batch.summary,
-            unsampled=addresses[is_unsampled].tolist(),
+            unsampled=batch.summary.unsampled + addresses[is_unsampled].tolist(),
             deferred=batch.summary.deferred + ([] if is_last else deferred.tolist()),
         )
         has_data = is_match & (batch.stamps != ZEROS)

@@ -4,7 +4,7 @@ from collections import defaultdict
 
 from msgspec import Struct
 
-from stamphunt.judge.heal.checker import HealChecker
+from stamphunt.judge.heal.index import CopyGroup, ObligationIndex
 from stamphunt.judge.heal.records import NO_SERVER
 
 
@@ -17,32 +17,32 @@ class HealBacklog(Struct, frozen=True):
     suspect_servers: list[int] = []
 
 
-def compute_backlog(checker: HealChecker) -> HealBacklog:
+def compute_backlog(index: ObligationIndex) -> HealBacklog:
+    index.apply_changes()
+    checker = index.checker
     state, window = checker.state, checker.window
     now = max((last for _, last in state.faults.epochs.values()), default=0)
     checked_at = int(checker.get_unread_writes()["position"].min(initial=now))
+    checked_at = min([checked_at, *index.get_oldest_times(CopyGroup.UNLOCATED).values()])
     pending = defaultdict[int, list[int]](list)  # times by server
-    suspects = set[int]()
     for heal in state.fault_heals.values():
         if heal.sampled_at is None and not heal.is_superseded(state.faults):
             for server in heal.servers:
                 pending[server].append(heal.fault.begin.earliest.time)
-    for block in state.open_blocks.values():
-        if block.location is None:
-            checked_at = min(checked_at, block.start)
-            continue
-        servers = block.list_pending_servers()
-        if NO_SERVER in servers:  # any server in a heal may have lost that copy
-            others = {*block.servers, *checker.list_healing_servers()} - {*block.location.servers}
-            servers = [*servers, *others]
-        for server in servers:
+    for group in CopyGroup.INVALID, CopyGroup.PENDING, CopyGroup.FORMER:
+        for server, time in index.get_oldest_times(group).items():
+            pending[server].append(time)
+    times = index.get_oldest_times(CopyGroup.CONFIRMED).items()
+    suspects = {server for server, time in times if time < max(now - window, 1)}
+    healing_servers = {*checker.list_healing_servers()}  # any of them may have lost a missing copy
+    for address in index.iterate_addresses(CopyGroup.PENDING, NO_SERVER):
+        block = state.open_blocks[address]
+        assert block.location is not None
+        for server in healing_servers.difference(block.location.servers):
             pending[server].append(block.start)
-        for server, suspect in block.suspects.items():
-            is_old = suspect.since < now - window
-            if server == NO_SERVER:
-                if is_old and block.compute_deadline(state.faults, window, now).remaining <= 0:
-                    suspects.add(NO_SERVER)
-            elif suspect.read_count > 1 and (is_old or suspect.is_invalid):
-                suspects.update(block.location.servers)
+        healing_servers.intersection_update(block.location.servers)
+        is_old = NO_SERVER not in suspects and block.suspects[NO_SERVER].since < now - window
+        if is_old and block.compute_deadline(state.faults, window, now).remaining <= 0:
+            suspects.add(NO_SERVER)
     pending_times = {server: min(times) for server, times in pending.items() if server != NO_SERVER}
     return HealBacklog(checked_at, pending_times, sorted(suspects))

@@ -3,12 +3,14 @@
 It has no I/O and no clock. Its results do not depend on how the log is divided, or on checkpoints.
 """
 
-from collections.abc import Callable, Sequence
+import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct, field, structs
 
+from stamphunt.judge.heal.changes import BlockChanges
 from stamphunt.judge.heal.coordinator_outages import CoordinatorOutage, detect_outage
 from stamphunt.judge.heal.copies import (
     BlockState,
@@ -96,13 +98,15 @@ class HealState(Struct):
     violations: ViolationTable = field(default_factory=ViolationTable)
     counted_extents: dict[int, HealResult] = {}  # the last result of each in MISSING_COPIES
     coordinator_outages: list[CoordinatorOutage] = []  # only in a run with scripted files
+    covered_write_count: int = 0  # of the writes that an observation has covered
+    sampled_write_count: int = 0  # of those that were in its sample
 
 
 class HealChecker:
     def __init__(self, state: HealState | None = None) -> None:
         self.state = state or HealState()
-        # It gets the address of each block whose obligation or violation may be new or changed.
-        self.report_change: Callable[[int], object] = lambda _: None
+        # It must get each block whose obligation or violation is new, changed or gone.
+        self.changes = BlockChanges()
         self._results: list[HealResult] = []
         self._heals_by_server: dict[int, list[FaultHeal]] = {}
         self._index_heals()
@@ -125,7 +129,7 @@ class HealChecker:
             self._apply_observation(*record)
         elif self.is_observing and isinstance(record, ReplicaViolation):
             self._apply_audit_violation(record)
-            self.report_change(record.found.address)
+            self.changes.add_address(record.found.address)
         elif self.is_observing and isinstance(record, np.ndarray):
             self.state.unread_writes += record.tobytes()
         results, self._results = self._results, []
@@ -133,6 +137,7 @@ class HealChecker:
 
     def replace_state(self, state: HealState) -> None:
         self.state = state
+        self.changes.drop_readers()
         self._index_heals()
 
     def get_unread_writes(self) -> RecordArray:
@@ -145,6 +150,7 @@ class HealChecker:
     def _apply_period(self, period: ObservationPeriod, log_position: int) -> None:
         state, current = self.state, self.state.period
         state.faults.record_instant(period.created_at)
+        self.changes.drop_readers()
         if current is None or period.continuation_index > current.continuation_index:
             self.state = HealState(state.faults, period, summarized_log_position=log_position)
             state.faults.max_stall_fraction = period.max_stall_fraction
@@ -169,8 +175,9 @@ class HealChecker:
             state.swept_at, writes = now, self.get_unread_writes()
             is_expired = writes["position"] < now - compute_retention(self.window)
             is_expired[:-_MAX_UNREAD_WRITES] = True
-            self._count_unread_writes(writes[is_expired])
+            self._expire_writes(writes[is_expired])
             state.unread_writes = bytearray(writes[~is_expired].tobytes())
+            self.changes.drop_readers(MAX_OBLIGATIONS)
             self._expire_watches(now - compute_watch_duration(self.window))
             self._decide_heals(state.faults.table.watermark.time)
             state.faults.remove_expired(state.faults.get_watermark(None), self.window)
@@ -190,13 +197,17 @@ class HealChecker:
         self._open_unacknowledged_writes()
         writes, blocks = self.get_unread_writes(), {item.address: item for item in read.blocks}
         is_listed = np.isin(writes["address"], np.fromiter(blocks, np.int64))
+        state.covered_write_count += int(is_listed.sum())
+        state.sampled_write_count += int(is_listed.sum())
         for address, write_position, *_ in writes[is_listed].tolist():
             start = min(write_position, blocks[address].acknowledged_at)
             self._open_block(address, start, write_position)
         for block, block_state in zip(read.blocks, states, strict=True):
+            self.changes.add_address(block.address)
             self._apply_block(read, block, block_state, position)
         state.unread_writes = bytearray(self._apply_summary(read, writes[~is_listed]).tobytes())
         for address in read.skipped:
+            self.changes.add_address(address)
             self._remove_from_sample(address, read.begin)
         for server, match_count in read.server_samples.items():
             for heal in self._heals_by_server.get(server, ()):
@@ -223,6 +234,8 @@ class HealChecker:
         is_covered &= ~np.isin(writes["address"], summary.deferred)
         sampled = writes[is_covered]
         sampled = sampled[summary.select_sampled(sampled["address"].copy())]
+        self.state.covered_write_count += int(is_covered.sum())
+        self.state.sampled_write_count += len(sampled)
         oldest = read.end.time - self.window - compute_resolution(self.window)
         self._count_unread_writes(sampled[sampled["position"] < oldest])
         addresses = sampled["address"][sampled["position"] >= oldest]
@@ -257,7 +270,7 @@ class HealChecker:
     def _open_block(self, address: int, start: int, position: int) -> BlockObligation | None:
         """Open the obligation of a change at `position`. Return None beyond the limit."""
         state = self.state
-        self.report_change(address)
+        self.changes.add_address(address)
         if previous := state.open_blocks.get(address):
             if position <= previous.changed_position:
                 return previous
@@ -407,12 +420,12 @@ class HealChecker:
         state = self.state
         if (result := block.decide_result(state.faults, self.window, is_final)) is None:
             return False
+        self.changes.add_address(block.address)
         proof = None if state.failure else result.proof
         if not (proof and self._is_reported(block, proof.server, proof.content)):
             fault_ids = self._record_result(block, result)
             if proof:
                 state.violations.add_violation(structs.replace(proof.evidence, fault_ids=fault_ids))
-                self.report_change(block.address)
         return True
 
     def _abandon_block(self, block: BlockObligation, reason: UnobservedReason, time: int) -> None:
@@ -448,9 +461,21 @@ class HealChecker:
             del counted[next(iter(counted))]
         self._add_count(result.account, result.result, 1, result.reason)
 
-    def _count_unread_writes(self, writes: RecordArray) -> None:
+    def _expire_writes(self, writes: RecordArray) -> None:
+        """No sample was drawn beyond the last summary, so those count at the mean sample rate.
+
+        The unobserved share of the account is then their share of all writes.
+        """
+        state = self.state
+        is_summarized = writes["log_position"] < state.summarized_log_position
+        self._count_unread_writes(writes[is_summarized])
+        fraction = max(state.sampled_write_count, 1) / max(state.covered_write_count, 1)
+        self._count_unread_writes(writes[~is_summarized], fraction)
+
+    def _count_unread_writes(self, writes: RecordArray, fraction: float = 1.0) -> None:
         """Their servers are not known, so they count against every fault."""
-        self._add_count(AccountName.SAMPLED_WRITES, ObligationResult.UNOBSERVED, len(writes))
+        count = math.ceil(fraction * len(writes))
+        self._add_count(AccountName.SAMPLED_WRITES, ObligationResult.UNOBSERVED, count)
         if len(writes):
             start = int(writes["position"].min())
             for heal in self._list_heals(BlockObligation(0, start, start, start)):
@@ -538,7 +563,7 @@ class HealChecker:
             elif self._list_heals(block):
                 self._abandon_block(block, UnobservedReason.NOT_DUE, now)
         writes = self.get_unread_writes()
-        self._count_unread_writes(writes[writes["position"] < now - self.window])
+        self._expire_writes(writes[writes["position"] < now - self.window])
         state.open_blocks, state.unread_writes = {}, bytearray()
         self._expire_watches(NEVER)
         self._close_heals(list(state.fault_heals))

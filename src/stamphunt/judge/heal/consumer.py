@@ -17,6 +17,7 @@ from stamphunt.judge.heal.checker import (
     PeriodChange,
 )
 from stamphunt.judge.heal.copies import BlockState
+from stamphunt.judge.heal.index import ObligationIndex
 from stamphunt.judge.heal.records import ObservationPeriod, ReplicaObservation
 from stamphunt.judge.heal.violations import ReplicaViolation
 from stamphunt.judge.judge import Judge
@@ -55,6 +56,7 @@ class HealConsumer:
         self.checker = HealChecker(
             msgpack.decode(zstandard.decompress(checkpoint), type=HealState) if checkpoint else None
         )
+        self.index = ObligationIndex(self.checker)
         self.instance_id = secrets.token_hex(8)  # another one may number its results differently
         self.work_seconds = 0.0  # on observations, until the observer resets it
         ordered.record_consumers.append(self._consume_records)

@@ -6,12 +6,9 @@ They follow from the rule's state, so a successor of the judge holds the same bl
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterable
-from operator import attrgetter
-from typing import NamedTuple
 
-from stamphunt.judge.heal.checker import HealState
-from stamphunt.judge.heal.records import NO_SERVER
+from stamphunt.judge.heal.index import CopyGroup, ObligationIndex
+from stamphunt.judge.heal.records import NEVER, NO_SERVER
 from stamphunt.model.run import RunSpec
 
 _MAX_HELD_BLOCKS = 8192  # of all shards, unless the servers are many
@@ -19,17 +16,6 @@ _MIN_HELD_BLOCKS_PER_SERVER = 64
 _MAX_HELD_FRACTION = 0.25
 _WRITES_PER_EXEMPT_RANGE = 8  # so that few writes touch two ranges
 _HASH_MULTIPLIER = 0x9E3779B97F4A7C15
-
-_AddressesByServer = defaultdict[int, list[int]]
-
-
-class _PendingCopies(NamedTuple):
-    """Each list begins with the oldest obligation."""
-
-    invalid: _AddressesByServer  # the copy has invalid bytes
-    unexplained: _AddressesByServer  # the copy is wrong, and no fault explains that
-    missed: _AddressesByServer  # a heal has to copy it
-    unfenced: _AddressesByServer  # the copies differ, and each is legal until the write fence
 
 
 def count_load_blocks(spec: RunSpec) -> int:
@@ -56,33 +42,36 @@ class HoldPolicy:
             _WRITES_PER_EXEMPT_RANGE * (workload.write_blocks[1] - 1) + 1,
         )
 
-    def list_held_blocks(self, state: HealState) -> list[int]:
+    def list_held_blocks(self, index: ObligationIndex) -> list[int]:
         """Until a server has half of what it missed, a share of that stays writable.
 
         Those writes race with its heal.
         """
-        fault_ends: dict[int, float] = {}
+        index.apply_changes()
+        state = index.checker.state
+        fault_ends = {NO_SERVER: NEVER}
         healed_counts: dict[int, int] = {}
         for heal in state.fault_heals.values():  # the last fault of a server counts
-            end = heal.fault.end.latest.time if heal.fault.end else math.inf
+            end = heal.fault.end.latest.time if heal.fault.end else NEVER
             fault_ends |= dict.fromkeys(heal.servers, end)
             healed_counts |= dict.fromkeys(heal.servers, heal.healed_count)
-        invalid, unexplained, missed, unfenced = _classify_copies(state, fault_ends)
-        violated = _AddressesByServer(list)  # they may still heal late
+        violated = defaultdict[int, list[int]](list)  # they may still heal late
         for address in sorted(state.violations.watched):
             violation = state.violations.by_address[address]
             if not violation.lacks_copy:
                 violated[violation.wrong_servers[0]].append(address)
         held = set[int]()
-        for server in {*invalid, *unexplained, *missed, *unfenced, *violated}:
-            eligible: Iterable[int] = missed[server]
-            if healed_counts.get(server, 0) < len(missed[server]):
-                eligible = itertools.filterfalse(self._is_exempt, eligible)
+        groups = CopyGroup.INVALID, CopyGroup.PENDING, CopyGroup.UNFENCED
+        for server in {*index.list_servers(*groups), *violated}:
+            end = fault_ends.get(server, 0)
+            missed = index.iterate_addresses(CopyGroup.PENDING, server, until=end)
+            if healed_counts.get(server, 0) < index.count_blocks(CopyGroup.PENDING, server, end):
+                missed = itertools.filterfalse(self._is_exempt, missed)
             by_priority = (
-                invalid[server],
-                unexplained[server],
-                eligible,
-                unfenced[server],
+                index.iterate_addresses(CopyGroup.INVALID, server),
+                index.iterate_addresses(CopyGroup.WRONG, server, after=end),  # no fault explains it
+                missed,
+                index.iterate_addresses(CopyGroup.UNFENCED, server),
                 violated[server],
             )
             held.update(itertools.islice(itertools.chain(*by_priority), self.limit))
@@ -91,22 +80,3 @@ class HoldPolicy:
     def _is_exempt(self, address: int) -> bool:
         digest = address // self._range_blocks * _HASH_MULTIPLIER % 2**64
         return digest / 2**64 >= self._held_fraction
-
-
-def _classify_copies(state: HealState, fault_ends: dict[int, float]) -> _PendingCopies:
-    """It creates no object per copy, since those would trigger garbage collections."""
-    invalid, unexplained, missed, unfenced = (_AddressesByServer(list) for _ in range(4))
-    blocks = sorted(state.open_blocks.values(), key=attrgetter("address"))
-    for block in sorted(blocks, key=attrgetter("start")):
-        address, start, suspects = block.address, block.start, block.suspects
-        servers = block.list_pending_servers()
-        for server in block.right_reads if block.is_unfenced and not servers else ():
-            unfenced[server].append(address)
-        for server in servers:
-            if server in suspects and suspects[server].is_invalid:
-                invalid[server].append(address)
-            elif start <= fault_ends.get(server, 0) or server == NO_SERVER:
-                missed[server].append(address)
-            elif server in suspects:
-                unexplained[server].append(address)
-    return _PendingCopies(invalid, unexplained, missed, unfenced)

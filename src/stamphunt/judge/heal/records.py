@@ -2,6 +2,7 @@
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.content import UNREADABLE, Defect, get_defect
@@ -12,6 +13,11 @@ NO_SERVER = -1
 NEVER = (1 << 63) - 1
 
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+
+
+def compute_sample_ranks(keys: Int64Array) -> NDArray[np.float64]:
+    """Return a hash of each key, from 0 to 1."""
+    return keys.view(np.uint64) * _HASH_MULTIPLIER / 2.0**64
 
 
 class ObservationPeriod(Struct, frozen=True, array_like=True):
@@ -65,8 +71,8 @@ class MatchSummary(Struct, frozen=True, array_like=True):
     deferred: list[int] = []  # left to a later summary of this range
 
     def select_sampled(self, addresses: Int64Array) -> BoolArray:
-        hashes = (addresses ^ self.start << 20).view(np.uint64) * _HASH_MULTIPLIER
-        return (hashes / 2.0**64 < self.sample_fraction) & ~np.isin(addresses, self.unsampled)
+        is_sampled = compute_sample_ranks(addresses ^ self.start << 20) < self.sample_fraction
+        return is_sampled & ~np.isin(addresses, self.unsampled)
 
 
 class EpochChange(Struct, frozen=True, array_like=True):

@@ -10,9 +10,9 @@ import math
 from stamphunt.model.fault_event import CHECKER_PROCESS_DETAIL, FaultEvent, collect_servers
 from stamphunt.model.placement_index import PlacementIndex
 from stamphunt.model.run import RunSpec
+from stamphunt.model.scan_interval import MAX_SCAN_INTERVAL_SECONDS
 from stamphunt.model.timeline import FaultView
 from stamphunt.workload.messages import FaultSpan, FaultState, RecoveryStage, Steering
-from stamphunt.workload.pacing import MAX_SCAN_INTERVAL_SECONDS
 
 _MAX_FAILOVER_SECONDS = 5.0
 REPORT_DELAY_SECONDS = 1.5 * MAX_SCAN_INTERVAL_SECONDS  # until a relay has counted an outcome
