@@ -133,7 +133,7 @@ class ShardFollower:
         Raises JudgeUnavailableError or WatermarkPendingError.
         """
         self.used_at = time.monotonic()
-        deadline = self.used_at + _MAX_WATERMARK_WAIT_SECONDS
+        deadline, first_position = self.used_at + _MAX_WATERMARK_WAIT_SECONDS, None
         while True:
             state = self.state
             if state is None:
@@ -145,8 +145,10 @@ class ShardFollower:
             elif state.ordered.position < min_position or self.committed_position < 0:
                 self.check_journal_contact()
                 is_current = self._caught_up_at > deadline - _POLL_SECONDS
-                is_in_replay = state.shard_judge.is_in_replay
-                if time.monotonic() > deadline and (is_current or is_in_replay):
+                # Another judge would start further behind, and then lag with two shards.
+                first_position = first_position or state.judge.position
+                is_working = state.shard_judge.is_in_replay or state.judge.position > first_position
+                if time.monotonic() > deadline and (is_current or is_working):
                     raise WatermarkPendingError(f"shard {self._shard} is before {min_position=}")
                 self._required_position = max(self._required_position, min_position)
                 self._demand.set()

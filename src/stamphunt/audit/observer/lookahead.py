@@ -1,7 +1,5 @@
 """The faults of the raw log, which a silent client host keeps from the rule for seconds."""
 
-from msgspec import msgpack
-
 from stamphunt.judge.heal.checker import HealChecker
 from stamphunt.judge.heal.deadlines import FaultHistory
 from stamphunt.judge.heal.fault_heals import FaultHeal, has_heal
@@ -34,7 +32,7 @@ class FaultLookahead:
             self._faults, self._heals = None, {}
             return
         if self._faults is None and (len(pending) > 1 or pending[0].intervals):
-            self._faults, updates = msgpack.decode(msgpack.encode(own), type=FaultHistory), pending
+            self._faults, updates = own.create_copy(), pending
         for update in updates if self._faults else ():
             self.faults.apply_update(update)
         intervals = (item for update in pending for item in update.intervals)

@@ -119,9 +119,7 @@ class ObserverService:
             read_counts=dict(read_counts),
         )
 
-    def _query_index(
-        self, shard: int, index: ObligationIndex
-    ) -> tuple[list[int], HealBacklog]:
+    def _query_index(self, shard: int, index: ObligationIndex) -> tuple[list[int], HealBacklog]:
         """Return the held blocks and the backlog. An older backlog only delays a release."""
         if shard not in self._scans or self._scans[shard][0] <= time.monotonic():
             start = time.monotonic()

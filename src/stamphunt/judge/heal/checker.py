@@ -445,6 +445,8 @@ class HealChecker:
         # Stored blocks that are right would dilute the account of the writes.
         elif block.is_write or result.result not in _HARMLESS_RESULTS:
             self._add_count(result.account, result.result, 1, result.reason)
+        if result.result == ObligationResult.SUPERSEDED:  # it says nothing about a heal
+            return ()
         faults, heals = self.state.faults, self._list_heals(block)
         return tuple(heal.fault.id for heal in heals if heal.record_block(faults, block, result))
 
@@ -519,19 +521,34 @@ class HealChecker:
 
     def _decide_heals(self, now: int) -> None:
         """A fault is decided a window after its deadline, unless one of its blocks is undecided."""
-        state, decidable = self.state, set()
+        state, margin = self.state, self.window + compute_resolution(self.window)
         unread_since = self.get_unread_writes()["position"].min(initial=now)
-        for key, heal in state.fault_heals.items():
-            if (end := heal.fault.end) and end.latest.time < unread_since:
-                deadline = heal.compute_deadline(state.faults, Bound.LATEST, now)
-                if deadline.remaining < -self.window - compute_resolution(self.window):
-                    decidable.add(key)
-        if decidable:
-            for block in (*state.open_blocks.values(), *state.closed_blocks):
-                decidable.difference_update(heal.fault.id for heal in self._list_heals(block))
-            for address in state.violations.watched:
-                decidable.difference_update(state.violations.by_address[address].fault_ids)
-            self._close_heals([key for key in state.fault_heals if key in decidable])
+        ends = {
+            key: end.latest.time
+            for key, heal in state.fault_heals.items()
+            if (end := heal.fault.end) and end.latest.time < min(unread_since, now - margin)
+        }
+        if not ends:
+            return
+        starts, last_end = dict[int, int](), max(ends.values())  # of the oldest block, by server
+        for block in state.open_blocks.values():
+            if block.start <= last_end:
+                for server in block.servers or (NO_SERVER,):
+                    starts[server] = min(block.start, starts.get(server, NEVER))
+        undecided = {
+            heal.fault.id for item in state.closed_blocks for heal in self._list_heals(item)
+        }
+        for address in state.violations.watched:
+            undecided.update(state.violations.by_address[address].fault_ids)
+        decidable = []
+        for key, end_time in ends.items():
+            heal = state.fault_heals[key]
+            servers = heal.servers and (NO_SERVER, *heal.servers)
+            if key in undecided or any(starts.get(item, NEVER) <= end_time for item in servers):
+                continue
+            if heal.compute_deadline(state.faults, Bound.LATEST, now).remaining < -margin:
+                decidable.append(key)
+        self._close_heals(decidable)
 
     def _close_heals(self, keys: list[str]) -> None:
         for key in keys:

@@ -11,7 +11,7 @@ from functools import cached_property
 from operator import itemgetter
 from typing import NamedTuple
 
-from msgspec import Struct, field
+from msgspec import Struct, field, structs
 
 from stamphunt.clock.machine import NANOSECONDS_PER_SECOND
 from stamphunt.judge.heal.records import NEVER, EpochChange
@@ -85,6 +85,20 @@ class FaultHistory(Struct, dict=True):
                 intervals_by_id.pop(item.id, None)
                 intervals_by_id[item.id] = item
         return intervals
+
+    def create_copy(self) -> "FaultHistory":
+        """The copy shares only the immutable intervals."""
+        table = self.table
+        return FaultHistory(
+            structs.replace(
+                table, open_faults={**table.open_faults}, ended_ids={**table.ended_ids}
+            ),
+            {server: {**intervals} for server, intervals in self.faults.items()},
+            {server: {**intervals} for server, intervals in self.stalls.items()},
+            {**self.epochs},
+            {**self.epoch_changes},
+            self.max_stall_fraction,
+        )
 
     def record_instant(self, instant: Instant, change: EpochChange | None = None) -> None:
         if change:
