@@ -39,11 +39,17 @@ def install_package(directory, requirement):
     }
 
 
+def list_file_modes(directory):
+    """Return whether each file is executable."""
+    paths = (path for path in directory.rglob("*.*") if "__pycache__" not in path.parts)
+    return {path.relative_to(directory): os.access(path, os.X_OK) for path in paths}
+
+
 def test_wheel_and_git_url_install_a_package_that_runs_the_default_job(tmp_path):
     if not shutil.which("git"):
         pytest.skip("git is not on PATH")
     source = tmp_path / "source"
-    for name in ("src", "scenarios"):
+    for name in ("src", "scenarios", "examples"):
         shutil.copytree(ROOT / name, source / name, ignore=shutil.ignore_patterns("__pycache__"))
     for name in ("pyproject.toml", "README.md", ".gitignore"):
         shutil.copy(ROOT / name, source)
@@ -61,6 +67,10 @@ def test_wheel_and_git_url_install_a_package_that_runs_the_default_job(tmp_path)
     work.mkdir()
     environment = {key: value for key, value in os.environ.items() if key != "PYTHONPATH"}
     options = {"cwd": work, "env": environment}
+    run_stamphunt("examples", program=[command], **options)
+    assert list_file_modes(work / "examples") == list_file_modes(ROOT / "examples")
+    refused = run_stamphunt("examples", program=[command], exit_code=2, **options)
+    assert "examples already exists" in refused.stderr
     output = run_stamphunt("run", "--bug", "torn_write", program=[command], exit_code=1, **options)
     [directory] = (work / "stamphunt-runs").iterdir()
     assert "Findings by cause:" in output.stdout

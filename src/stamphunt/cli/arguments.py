@@ -384,6 +384,12 @@ def _add_scenario_commands(commands: _Commands) -> None:
     validate.add_argument(
         "--cluster", type=Path, metavar="FILE", help="also check this file, and size each machine"
     )
+    examples = commands.add(
+        "examples", "scenarios:copy_examples", "copy the example stores and service files", None
+    )
+    examples.add_argument(
+        "directory", nargs="?", type=Path, default="examples", metavar="DIR", help="a new directory"
+    )
 
 
 def _add_cluster_commands(commands: _Commands) -> None:

@@ -1,7 +1,8 @@
-"""Finds scenarios and applies command-line overrides. `stamphunt scenario` and `validate`."""
+"""Finds scenarios and applies command-line overrides. `scenario`, `validate` and `examples`."""
 
 import itertools
 import os
+import shutil
 from argparse import Namespace
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -21,13 +22,24 @@ from stamphunt.model.toml_file import convert_argument, prefix_errors, suggest_n
 _MAX_CHECKED_SEEDS = 500
 
 
-def list_shipped_scenarios() -> dict[str, Path]:
-    """A wheel has them inside the package, and a checkout has them beside `src/`."""
+def _find_shipped_directory(name: str) -> Path:
+    """A wheel has it inside the package, and a checkout has it beside `src/`."""
     package = Path(__file__).resolve().parents[1]
-    directory = package / "scenarios"
-    if not directory.is_dir():
-        directory = package.parents[1] / "scenarios"
-    return {path.stem: path for path in sorted(directory.glob("*.toml"))}
+    return package / name if (package / name).is_dir() else package.parents[1] / name
+
+
+def list_shipped_scenarios() -> dict[str, Path]:
+    paths = _find_shipped_directory("scenarios").glob("*.toml")
+    return {path.stem: path for path in sorted(paths)}
+
+
+def copy_examples(arguments: Namespace) -> int:
+    if os.path.lexists(arguments.directory):
+        raise ConfigurationError(f"{arguments.directory} already exists; name a new directory")
+    ignore = shutil.ignore_patterns("__pycache__")
+    shutil.copytree(_find_shipped_directory("examples"), arguments.directory, ignore=ignore)
+    print_message(f"Created {arguments.directory}.")
+    return 0
 
 
 def find_scenario(name: str) -> Path:
