@@ -35,3 +35,8 @@ A control run with 2 parallel sequences, 50 s of load and no prefill passed, at 
 
 **Conclusion.** No phase has a long tail. The machines mostly wait, and for six processes: with 600 faults a minute, the heal rule took 45% of a
 judge's samples and its observer 15%. After the load they wait for steps that run one after another.
+
+## After the judges' first fixes
+
+**Question for separate machines.** With the cascade of [timeout-storm.md](timeout-storm.md) fixed, do the judges keep up with 40 sequences, and does
+the run survive the loss of the coordinator's machine, a history node and a client machine? The store's servers waited for 80 cores, so they get 32 more.
