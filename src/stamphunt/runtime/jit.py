@@ -77,6 +77,23 @@ def get_words_at(_context: Any, _memory_address: Any) -> Any:
 
 
 @_intrinsic
+def view_memory(_context: Any, _memory_address: Any, _length: Any, dtype: Any) -> Any:
+    """Return the contiguous array with this `ctypes.data`, which must outlive the result."""
+    array_type = cast(Any, types).Array(dtype.dtype, 1, "C")
+
+    def generate(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        array, item = context.make_array(array_type)(context, builder), array_type.dtype
+        size = context.get_constant(types.intp, context.get_abi_sizeof(context.get_data_type(item)))
+        data = builder.inttoptr(arguments[0], array.data.type)
+        context.populate_array(
+            array, data=data, shape=[arguments[1]], strides=[size], itemsize=size, meminfo=None
+        )
+        return array._getvalue()
+
+    return array_type(types.int64, types.int64, dtype), generate
+
+
+@_intrinsic
 def prefetch_word(_context: Any, words: Any, _index: Any) -> Any:
     """Start loading `words[index]` into the processor's cache."""
 

@@ -33,7 +33,8 @@ def load_kernels() -> None:
 
     header, integers = np.zeros(layout.HEADER_WORDS, np.int64), np.zeros(1, np.int64)
     events, records = np.zeros(1, layout.EVENT_DTYPE), np.zeros(1, TIMED_RECORD_DTYPE)
-    spool = layout.SpoolArrays(header, integers, integers, integers, integers, planned, events)
+    arrays = layout.SpoolArrays(header, integers, integers, integers, integers, planned, events)
+    spool = layout.create_handle(arrays)
     relay_kernels.add_requests(spool, planned[:0], True, records, 0)
     relay_kernels.cancel_requests(spool)
     relay_kernels.mark_held_writes(spool, integers, integers, False)
@@ -47,7 +48,7 @@ def load_kernels() -> None:
     copy_until_invalid(events, records)
     RelayStatistics(0, 0.0).add_events(events, 0.0)
 
-    cursor, columns = client_kernels.create_cursor(spool), integers[:0]
+    cursor, columns = client_kernels.create_cursor(arrays), integers[:0]
     table = np.zeros((client_kernels.FIELD_COUNT, 1), np.int64)
     words, statuses = np.zeros(0, np.uint64), np.zeros(0, np.uint8)
     client_kernels.start_calls(spool, cursor, 0, 0, 0, 0, table)

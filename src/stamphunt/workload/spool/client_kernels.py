@@ -21,7 +21,7 @@ from stamphunt.stamp import kernels as stamps
 from stamphunt.targets.protocol import BlockStatus
 from stamphunt.workload import requests
 from stamphunt.workload.spool import layout
-from stamphunt.workload.spool.layout import CallDetails, SpoolArrays
+from stamphunt.workload.spool.layout import CallDetails, SpoolArrays, SpoolHandle
 
 # Rows of a call table.
 ADDRESS, OFFSET, SEQUENCE, SERVED_BY, IS_WRITE, SLOT, ISSUED_AT, COMPLETED_AT = range(8)
@@ -79,7 +79,7 @@ def _start_call(
 
 @kernel
 def start_calls(
-    spool: SpoolArrays,
+    handle: SpoolHandle,
     cursor: Int64Array,
     now: int,
     due_by: int,
@@ -91,6 +91,7 @@ def start_calls(
 
     Return their count, the time at which a peer of one of them acts or 0, and the next due time.
     """
+    spool = layout.view_spool(handle)
     header = spool.header
     # Either this call sees what the relay publishes, or the relay sees that it must send a wake-up.
     store_word(get_pointer(header, layout.WAKES_AT), requests.NEVER)
@@ -205,7 +206,7 @@ def _end_step(
 
 @kernel
 def record_outcomes(
-    spool: SpoolArrays,
+    handle: SpoolHandle,
     cursor: Int64Array,
     table: Int64Array,
     columns: Int64Array,
@@ -215,6 +216,7 @@ def record_outcomes(
     now: int,
 ) -> bool:
     """Append the events of the calls in `columns`. Return whether a write's outcome is unknown."""
+    spool = layout.view_spool(handle)
     has_unknown_write = False
     for column in columns:
         is_write, issued_at = table[IS_WRITE, column] != 0, table[ISSUED_AT, column]
@@ -251,7 +253,8 @@ def record_outcomes(
 
 
 @kernel
-def record_timeouts(spool: SpoolArrays, cursor: Int64Array, table: Int64Array, now: int) -> None:
+def record_timeouts(handle: SpoolHandle, cursor: Int64Array, table: Int64Array, now: int) -> None:
+    spool = layout.view_spool(handle)
     for column in range(table.shape[1] - 1):
         if not table[IS_COMPLETE, column]:
             is_write, issued_at = table[IS_WRITE, column], table[ISSUED_AT, column]
@@ -266,6 +269,7 @@ def record_timeouts(spool: SpoolArrays, cursor: Int64Array, table: Int64Array, n
 
 @kernel
 def record_event(
-    spool: SpoolArrays, call: CallDetails, kind: int, address: int, end: int, content: int
+    handle: SpoolHandle, call: CallDetails, kind: int, address: int, end: int, content: int
 ) -> None:
+    spool = layout.view_spool(handle)
     layout.append_events(spool, call, kind, 0, address, end, content)

@@ -94,6 +94,7 @@ class SpoolFile:
             arrays.append(np.frombuffer(mapping, dtype, count, offset))
             offset += dtype.itemsize * count
         self.arrays = layout.SpoolArrays(*arrays)
+        self.handle = layout.create_handle(self.arrays)
         payload_dtype, _ = get_payload_shape(spec.layout.block_size)
         self.payloads = np.frombuffer(memoryview(mapping)[offset:], payload_dtype)
 

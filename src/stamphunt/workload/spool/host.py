@@ -111,7 +111,7 @@ class HostSpools:
                 self._discard_spool(writer, str(error))
                 return None
             # The intents of an earlier relay's last requests may not be durable.
-            relay_kernels.cancel_requests(file.arrays)
+            relay_kernels.cancel_requests(file.handle)
             collected_count = file.arrays.header.item(layout.CONFIRMED_EVENT_COUNT)
             seen_states = np.zeros_like(file.arrays.states)
             spool = self.by_writer[writer] = WriterSpool(file, seen_states, collected_count)
@@ -131,8 +131,8 @@ class HostSpools:
         spool.file.arrays.header[layout.SHIPPABLE_END] = NEVER
         if not self._collect_from_spool(spool):
             return False
-        relay_kernels.end_interrupted_calls(spool.file.arrays, read_raw_time())
-        relay_kernels.cancel_requests(spool.file.arrays)
+        relay_kernels.end_interrupted_calls(spool.file.handle, read_raw_time())
+        relay_kernels.cancel_requests(spool.file.handle)
         spool.is_closed = True
         return True
 
@@ -149,12 +149,12 @@ class HostSpools:
             if spool and not spool.is_closed:
                 spool.first_unsent_due_at = min(spool.first_unsent_due_at, due_at)
                 intents.count = relay_kernels.add_requests(
-                    spool.file.arrays, requests[start:end], is_ordered, intents.rows, intents.count
+                    spool.file.handle, requests[start:end], is_ordered, intents.rows, intents.count
                 )
 
     def cancel_requests(self) -> None:
         for spool in self.by_writer.values():
-            relay_kernels.cancel_requests(spool.file.arrays)
+            relay_kernels.cancel_requests(spool.file.handle)
 
     def mark_held_writes(self, held: Int64Array, marks_all: bool = False) -> None:
         """Make the clients abort writes to `held`, unless `scan_slots` returns them first.
@@ -162,7 +162,7 @@ class HostSpools:
         With `marks_all`, that applies to every request that an override can cancel.
         """
         for spool in self.by_writer.values():
-            relay_kernels.mark_held_writes(spool.file.arrays, spool.seen_states, held, marks_all)
+            relay_kernels.mark_held_writes(spool.file.handle, spool.seen_states, held, marks_all)
 
     def scan_slots(self, times: ScanTimes) -> RequestArray:
         """Return the requests that have become upcoming. Call `collect_events` afterwards.
@@ -180,7 +180,7 @@ class HostSpools:
                 spool.running_count,
                 spool.aborted_count,
             ) = relay_kernels.scan_slots(
-                spool.file.arrays,
+                spool.file.handle,
                 spool.seen_states,
                 times,
                 spool.watermark,
@@ -198,7 +198,7 @@ class HostSpools:
         for spool in self.by_writer.values():
             upcoming.reserve_rows(len(spool.seen_states))
             upcoming.count = relay_kernels.collect_upcoming(
-                spool.file.arrays, spool.seen_states, upcoming.rows, upcoming.count
+                spool.file.handle, spool.seen_states, upcoming.rows, upcoming.count
             )
         return upcoming.take_rows()
 
@@ -291,7 +291,7 @@ class HostSpools:
             return True
         events.reserve_rows(len(arrays.events))
         count = relay_kernels.collect_events(
-            arrays, spool.collected_count, events.rows, events.count
+            spool.file.handle, spool.collected_count, events.rows, events.count
         )
         if count == relay_kernels.DAMAGED:
             self._discard_spool(spool.file.writer, "an event has a wrong checksum")

@@ -18,9 +18,9 @@ from stamphunt.model.content import SEQUENCE_BITS
 from stamphunt.model.layout import BLOCK_MASK, compute_shard
 from stamphunt.model.records import TIMED_RECORD_DTYPE
 from stamphunt.runtime.atomics import get_pointer, publish_word
-from stamphunt.runtime.jit import subroutine
+from stamphunt.runtime.jit import subroutine, view_memory
 from stamphunt.stamp.kernels import mix_word
-from stamphunt.workload.requests import SEQUENCE_STRIDE, RequestArray
+from stamphunt.workload.requests import REQUEST_DTYPE, SEQUENCE_STRIDE, RequestArray
 
 # Words of the header. The first group is constant.
 WRITER, RUN_ID, BLOCK_WORDS, REGION_BLOCKS = range(4)
@@ -66,6 +66,10 @@ EVENT_DTYPE = np.dtype(
 )
 EventArray = NDArray[np.void]
 
+# The address and length of each field of SpoolArrays. Python passes it to a kernel in a tenth of
+# the time that the seven arrays take.
+SpoolHandle = Int64Array
+
 _compute_shard = subroutine(compute_shard)
 
 
@@ -87,6 +91,24 @@ class CallDetails(NamedTuple):
     issued_at: int
     completed_at: int
     is_late: bool
+
+
+def create_handle(spool: SpoolArrays) -> SpoolHandle:
+    """The handle is valid only for as long as the caller keeps `spool`."""
+    return np.array([(array.ctypes.data, len(array)) for array in spool], np.int64)
+
+
+@subroutine
+def view_spool(handle: SpoolHandle) -> SpoolArrays:
+    return SpoolArrays(
+        view_memory(handle[0, 0], handle[0, 1], np.int64),
+        view_memory(handle[1, 0], handle[1, 1], np.int64),
+        view_memory(handle[2, 0], handle[2, 1], np.int64),
+        view_memory(handle[3, 0], handle[3, 1], np.int64),
+        view_memory(handle[4, 0], handle[4, 1], np.int64),
+        view_memory(handle[5, 0], handle[5, 1], REQUEST_DTYPE),
+        view_memory(handle[6, 0], handle[6, 1], EVENT_DTYPE),
+    )
 
 
 @subroutine

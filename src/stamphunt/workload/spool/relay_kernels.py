@@ -20,7 +20,7 @@ from stamphunt.runtime.jit import kernel, subroutine
 from stamphunt.workload import requests
 from stamphunt.workload.requests import RequestArray
 from stamphunt.workload.spool import layout
-from stamphunt.workload.spool.layout import CallDetails, EventArray, SpoolArrays
+from stamphunt.workload.spool.layout import CallDetails, EventArray, SpoolArrays, SpoolHandle
 
 DAMAGED = -1
 
@@ -106,7 +106,7 @@ def _allocate_sequences(header: Int64Array, request: np.void, is_ordered: bool) 
 
 @kernel
 def add_requests(
-    spool: SpoolArrays,
+    handle: SpoolHandle,
     new_requests: RequestArray,
     is_ordered: bool,
     records: RecordArray,
@@ -116,6 +116,7 @@ def add_requests(
 
     A replacement is added only if its predecessor can still be cancelled.
     """
+    spool = layout.view_spool(handle)
     header = spool.header
     for request_index in range(len(new_requests)):
         request, index = new_requests[request_index], header[layout.PLANNED_END]
@@ -145,7 +146,8 @@ def add_requests(
 
 
 @kernel
-def cancel_requests(spool: SpoolArrays) -> None:
+def cancel_requests(handle: SpoolHandle) -> None:
+    spool = layout.view_spool(handle)
     for slot in range(len(spool.slots)):
         state = load_word(get_pointer(spool.states, slot))
         if state & layout.STATUS_MASK == layout.PLANNED:
@@ -154,9 +156,10 @@ def cancel_requests(spool: SpoolArrays) -> None:
 
 @kernel
 def mark_held_writes(
-    spool: SpoolArrays, seen_states: Int64Array, held: Int64Array, marks_all: bool
+    handle: SpoolHandle, seen_states: Int64Array, held: Int64Array, marks_all: bool
 ) -> None:
     """Update `is_held` of the requests that are not upcoming yet. `held` ascends."""
+    spool = layout.view_spool(handle)
     for slot in range(len(spool.slots)):
         state, request = spool.states[slot], spool.slots[slot]
         if state & layout.STATUS_MASK == layout.PLANNED and state != seen_states[slot]:
@@ -170,7 +173,7 @@ def mark_held_writes(
 
 @kernel
 def scan_slots(
-    spool: SpoolArrays,
+    handle: SpoolHandle,
     seen_states: Int64Array,
     times: ScanTimes,
     previous_watermark: int,
@@ -183,6 +186,7 @@ def scan_slots(
 
     Return the counts of records, of upcoming, planned and running requests, and of aborted writes.
     """
+    spool = layout.view_spool(handle)
     planned_count = running_count = aborted_count = 0
     for slot in range(len(spool.slots)):
         state, request = load_word(get_pointer(spool.states, slot)), spool.slots[slot]
@@ -234,9 +238,10 @@ def scan_slots(
 
 @kernel
 def collect_upcoming(
-    spool: SpoolArrays, seen_states: Int64Array, upcoming: RequestArray, upcoming_count: int
+    handle: SpoolHandle, seen_states: Int64Array, upcoming: RequestArray, upcoming_count: int
 ) -> int:
     """Append the requests that `scan_slots` reported as upcoming, and that have not begun."""
+    spool = layout.view_spool(handle)
     for slot in range(len(spool.slots)):
         state = seen_states[slot]
         if state & layout.STATUS_MASK == layout.PLANNED and state == spool.states[slot]:
@@ -247,8 +252,9 @@ def collect_upcoming(
 
 
 @kernel
-def collect_events(spool: SpoolArrays, start: int, events: EventArray, event_count: int) -> int:
+def collect_events(handle: SpoolHandle, start: int, events: EventArray, event_count: int) -> int:
     """Append the events from index `start`. Return DAMAGED if one is not intact."""
+    spool = layout.view_spool(handle)
     end = load_word(get_pointer(spool.header, layout.EVENT_COUNT))
     end = min(end, load_word(get_pointer(spool.header, layout.SHIPPABLE_END)))
     if not 0 <= start <= end <= start + len(spool.events):
@@ -277,8 +283,9 @@ def _end_interrupted_call(spool: SpoolArrays, slot: int, address: int, now: int)
 
 
 @kernel
-def end_interrupted_calls(spool: SpoolArrays, now: int) -> None:
+def end_interrupted_calls(handle: SpoolHandle, now: int) -> None:
     """Give the running calls of a dead client their outcomes. It may itself be interrupted."""
+    spool = layout.view_spool(handle)
     event_count = spool.header[layout.EVENT_COUNT]
     if event_count:
         last = spool.events[event_count - 1 & len(spool.events) - 1]

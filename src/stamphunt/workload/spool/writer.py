@@ -42,6 +42,7 @@ class SpoolWriter:
         self._directory = directory
         self._file, self._shared_revision = SpoolFile.create_for_client(spec, directory, writer)
         self._arrays = self._file.arrays
+        self._handle = self._file.handle
         self.header = self._arrays.header
         self._cursor = client_kernels.create_cursor(self._arrays)
         self._max_calls = min(len(self._arrays.slots), _MAX_BATCH_CALLS)
@@ -76,7 +77,7 @@ class SpoolWriter:
             )
         max_calls = min(max_calls, self._max_calls)
         count, peer_due_at, next_due_at = client_kernels.start_calls(
-            self._arrays, self._cursor, now, due_by, max_calls, max_blocks, self._table
+            self._handle, self._cursor, now, due_by, max_calls, max_blocks, self._table
         )
         if not count:
             return None, 0, next_due_at
@@ -95,11 +96,11 @@ class SpoolWriter:
     ) -> bool:
         """Return whether a write's outcome is unknown."""
         return client_kernels.record_outcomes(
-            self._arrays, self._cursor, table, columns, statuses, contents, is_late, now
+            self._handle, self._cursor, table, columns, statuses, contents, is_late, now
         )
 
     def record_timeouts(self, table: Int64Array) -> None:
-        client_kernels.record_timeouts(self._arrays, self._cursor, table, read_raw_time())
+        client_kernels.record_timeouts(self._handle, self._cursor, table, read_raw_time())
 
     def allocate_odd_sequence(self, call_sequence: int) -> int:
         """Return a new sequence for a read that is a part of the call with `call_sequence`."""
@@ -119,7 +120,7 @@ class SpoolWriter:
         completed_at = completed_at or read_raw_time()
         call = layout.CallDetails(sequence, issued_at, issued_at, completed_at, True)
         client_kernels.record_event(
-            self._arrays, call, kind.value, blocks.start, blocks.stop, content
+            self._handle, call, kind.value, blocks.start, blocks.stop, content
         )
 
     @contextlib.contextmanager
