@@ -30,6 +30,7 @@ from stamphunt.workload.spool.writer import SpoolWriter
 _TOTAL_WINDOW_CALLS = 32_768  # of all unthrottled clients together
 _BEHIND_SCHEDULE = SECOND // 10
 _TIMER_RESOLUTION = SECOND // 1000
+_DUE_MARGIN = 3 * _TIMER_RESOLUTION
 _MAX_BATCHES_PER_STEP = 8
 _FENCE_QUERY_TIMEOUT_SECONDS = 15.0
 
@@ -71,6 +72,8 @@ class _Client:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_due_at = NEVER
         self._is_step_pending = False
+        self._needs_step = False  # since the last batch was issued
+        self._lacks_capacity = False  # for a due call, as of the last step
 
     async def run(self) -> None:
         self._network.register(WAKE, lambda *_: self._run_step())
@@ -88,10 +91,11 @@ class _Client:
             self._fencer.close()
             self._operations.close()
 
-    def handle_end(self, call_count: int, seconds: float) -> None:
+    def handle_end(self, call_count: int, seconds: float, needs_step: bool) -> None:
         if self._window:
             self._window.record_latency(call_count, seconds)
-        if not self._is_step_pending:
+        self._needs_step |= needs_step or self._lacks_capacity or self._window is not None
+        if self._needs_step and not self._is_step_pending:
             self._is_step_pending = True
             self._loop.call_soon(self._run_step)
 
@@ -130,14 +134,16 @@ class _Client:
         return await self._relay.call(GET_FENCE_DELAYS, request, _FENCE_QUERY_TIMEOUT_SECONDS)
 
     def _handle_timer(self) -> None:
-        self._spool.set_cpu_bound(read_raw_time() - self._timer_due_at > _BEHIND_SCHEDULE)
+        now = read_raw_time()
+        self._spool.set_cpu_bound(now - self._timer_due_at > _BEHIND_SCHEDULE)
         self._timer, self._timer_due_at = None, NEVER
-        self._run_step()
+        self._run_step(expired_by=now)
 
-    def _run_step(self) -> None:
+    def _run_step(self, expired_by: int = 0) -> None:
         if not self._failure.done():
             self._is_step_pending = True
             try:
+                self._operations.expire_calls(expired_by)
                 self._issue_due_calls()
             except Exception as error:
                 self.handle_error(error)
@@ -145,25 +151,31 @@ class _Client:
     def _issue_due_calls(self) -> None:
         operations = self._operations
         for _ in range(_MAX_BATCHES_PER_STEP):
-            now = read_raw_time()
+            now, self._needs_step = read_raw_time(), False
             call_count, next_due_at = operations.issue_calls(
-                now, now + 3 * _TIMER_RESOLUTION, self._get_window_capacity()
+                now, now + _DUE_MARGIN, self._get_window_capacity()
             )
-            if not call_count:
+            lacks_capacity = next_due_at <= now + _DUE_MARGIN
+            if not (call_count and (lacks_capacity or self._needs_step)):
                 break
         else:
+            self._set_timer(NEVER, now)
             self._loop.call_soon(self._run_step)
             return
-        self._is_step_pending = False
-        if next_due_at <= now + 3 * _TIMER_RESOLUTION:
-            # A due call waits for a reply, which causes a step, or for space in the spool.
+        self._is_step_pending, self._lacks_capacity = False, lacks_capacity
+        if lacks_capacity:  # a due call waits for a reply, or for space in the spool
             next_due_at = now + FULL_SPOOL_RETRY if operations.is_spool_full else NEVER
-        if next_due_at < self._timer_due_at:
+        self._set_timer(next_due_at, now)
+
+    def _set_timer(self, next_due_at: int, now: int) -> None:
+        """One timer serves the plan and the timeouts, so a call that returns in time sets none."""
+        due_at = min(next_due_at, self._operations.get_next_deadline() + 2 * _TIMER_RESOLUTION)
+        if due_at < self._timer_due_at:
             if self._timer:
                 self._timer.cancel()
-            delay = (next_due_at - now - _TIMER_RESOLUTION) / SECOND
+            delay = (due_at - now - _TIMER_RESOLUTION) / SECOND
             self._timer = self._loop.call_later(delay, self._handle_timer)
-            self._timer_due_at = next_due_at
+            self._timer_due_at = due_at
 
     def _get_window_capacity(self) -> int:
         """An unthrottled client waits until it can start a large batch."""

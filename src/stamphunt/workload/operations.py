@@ -18,7 +18,7 @@ from stamphunt.targets.protocol import BlockStatus, IoBatch, Session, ShortReply
 from stamphunt.targets.short_replies import BlockRead, identify_reply, resolve_joined_blocks
 from stamphunt.workload.buffers import BufferPool
 from stamphunt.workload.fences import WriteFencer
-from stamphunt.workload.requests import SECOND
+from stamphunt.workload.requests import NEVER, SECOND
 from stamphunt.workload.spool.client_kernels import (
     ADDRESS,
     COMPLETED_AT,
@@ -44,8 +44,12 @@ FULL_SPOOL_RETRY = SECOND // 100
 
 
 class CallListener(Protocol):
-    def handle_end(self, call_count: int, seconds: float) -> None:
-        """Calls got their reply or timed out after `seconds`. Late replies count 0."""
+    def handle_end(self, call_count: int, seconds: float, needs_step: bool) -> None:
+        """Calls got their reply or timed out after `seconds`. Late replies count 0.
+
+        With `needs_step`, `issue_calls` has a request to continue, or overdue calls to publish.
+        Otherwise the end has only freed capacity.
+        """
 
     def handle_invalid_content(self) -> None: ...
 
@@ -87,7 +91,6 @@ class _Batch(TimedCompletion):
         self.completed_at = table[COMPLETED_AT, :-1]
         self.outstanding_count = len(self.issued_at)
         self.is_late = False
-        self.timer: asyncio.TimerHandle | None = None
 
     def __call__(self, indexes: Int64Array) -> None:
         self._on_complete(self, indexes, read_raw_time())
@@ -118,7 +121,6 @@ class OperationTracker:
         self._spool = spool
         self._fencer = fencer
         self._listener = listener
-        self._loop = asyncio.get_running_loop()
         self._pool = BufferPool(max_free_bytes=max(2 * MIB, 16 * self._block_size))
         self._payload_counts: dict[tuple[int, int], int] = {}
         self._batch_blocks = max(_BATCH_BYTES // self._block_size, 1)
@@ -129,6 +131,7 @@ class OperationTracker:
         self._free_calls = session.max_outstanding_requests
         self._is_closed = False
         self._overdue_count = 0  # calls past their timeout
+        self._deadlines: dict[_Batch, int] = {}  # of the batches within their timeout, ascending
         self._timeout_times: dict[_Batch, int] = {}  # of the batches with such calls, ascending
         self.running_count = 0  # calls within their timeout
         self.is_spool_full = False  # as of the last `issue_calls`
@@ -165,8 +168,18 @@ class OperationTracker:
         batch.issued_at.fill(read_raw_time())
         self._session.submit(batch.io, batch)
         if batch.outstanding_count:
-            batch.timer = self._loop.call_later(self._timeout, self._expire_batch, batch)
+            self._deadlines[batch] = read_raw_time() + int(self._timeout * SECOND)
+        if self._overdue_count:
+            spool.set_overdue_calls(self._overdue_count, self._is_blocked())
         return call_count, next_due_at
+
+    def get_next_deadline(self) -> int:
+        """Return when to call `expire_calls`."""
+        return next(iter(self._deadlines.values()), NEVER)
+
+    def expire_calls(self, now: int) -> None:
+        while self.get_next_deadline() <= now and not self._is_closed:
+            self._expire_batch(next(iter(self._deadlines)))
 
     def close(self) -> None:
         """Record nothing more."""
@@ -247,7 +260,7 @@ class OperationTracker:
             _mark_partial_refusals(batch.io, columns)
         outcomes = statuses, batch.contents, batch.is_late, now
         if invalid_columns is None:
-            has_unknown_write = spool.record_outcomes(table, columns, *outcomes)
+            has_unknown_write, has_next_call = spool.record_outcomes(table, columns, *outcomes)
         else:
             # A kill during the file writes loses no result, and only the bytes that `copy_payloads`
             # had no row for. Only reads are held back: a write's record must not fall behind the
@@ -255,7 +268,9 @@ class OperationTracker:
             blocks = list(self._iterate_payloads(batch, invalid_columns))
             spool.copy_payloads(blocks)
             other_columns = columns[~np.isin(columns, invalid_columns)]
-            has_unknown_write = spool.record_outcomes(table, other_columns, *outcomes)
+            has_unknown_write, has_next_call = spool.record_outcomes(
+                table, other_columns, *outcomes
+            )
             with spool.hold_events():
                 spool.record_outcomes(table, invalid_columns, *outcomes)
                 for sequence, address, data in blocks:
@@ -268,8 +283,7 @@ class OperationTracker:
             self._track_unknown_writes(batch, columns, now)
         batch.outstanding_count -= len(columns)
         if not batch.outstanding_count:
-            if batch.timer:
-                batch.timer.cancel()
+            self._deadlines.pop(batch, None)
             if batch.is_late:
                 del self._timeout_times[batch]
                 self._publish_oldest_timeout()
@@ -281,7 +295,9 @@ class OperationTracker:
         ended_count = 0 if batch.is_late else len(columns)
         self.running_count -= ended_count
         self._overdue_count -= len(columns) - ended_count
-        self._listener.handle_end(ended_count, (now - batch.issued_at.item(0)) / SECOND)
+        needs_step = has_next_call or batch.is_late or self._overdue_count > 0
+        seconds = (now - batch.issued_at.item(0)) / SECOND
+        self._listener.handle_end(ended_count, seconds, needs_step)
 
     def _iterate_payloads(self, batch: _Batch, columns: Int64Array) -> Iterator[InvalidBlock]:
         io, size = batch.io, self._block_size
@@ -333,8 +349,7 @@ class OperationTracker:
                     self._listener.handle_exemption(UncheckedReason.UNFENCED_WRITE)
 
     def _expire_batch(self, batch: _Batch) -> None:
-        if self._is_closed:
-            return
+        del self._deadlines[batch]
         batch.is_late = True
         self._spool.record_timeouts(batch.table)
         self._track_unknown_writes(batch, np.flatnonzero(batch.table[IS_COMPLETE, :-1] == 0), None)
@@ -342,7 +357,7 @@ class OperationTracker:
         self._overdue_count += batch.outstanding_count
         self._timeout_times[batch] = read_raw_time()
         self._publish_oldest_timeout()
-        self._listener.handle_end(batch.outstanding_count, self._timeout)
+        self._listener.handle_end(batch.outstanding_count, self._timeout, True)
 
     def _publish_oldest_timeout(self) -> None:
         self._spool.set_oldest_timeout(next(iter(self._timeout_times.values()), 0))

@@ -214,10 +214,13 @@ def record_outcomes(
     contents: Int64Array,
     is_late: bool,
     now: int,
-) -> bool:
-    """Append the events of the calls in `columns`. Return whether a write's outcome is unknown."""
+) -> tuple[bool, bool]:
+    """Append the events of the calls in `columns`.
+
+    Return whether a write's outcome is unknown, and whether a request has a next call.
+    """
     spool = layout.view_spool(handle)
-    has_unknown_write = False
+    has_unknown_write, ready_count = False, cursor[READY_COUNT]
     for column in columns:
         is_write, issued_at = table[IS_WRITE, column] != 0, table[ISSUED_AT, column]
         scheduled_at = issued_at
@@ -249,7 +252,7 @@ def record_outcomes(
             start = run_end
         if not is_late:
             _end_step(spool, cursor, table[SLOT, column], has_succeeded, contents[end - 1])
-    return has_unknown_write
+    return has_unknown_write, cursor[READY_COUNT] > ready_count
 
 
 @kernel

@@ -93,8 +93,8 @@ class SpoolWriter:
         contents: Int64Array,
         is_late: bool,
         now: int,
-    ) -> bool:
-        """Return whether a write's outcome is unknown."""
+    ) -> tuple[bool, bool]:
+        """Return whether a write's outcome is unknown, and whether a request has a next call."""
         return client_kernels.record_outcomes(
             self._handle, self._cursor, table, columns, statuses, contents, is_late, now
         )
