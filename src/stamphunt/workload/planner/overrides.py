@@ -1,4 +1,8 @@
-"""Applies the load that fault sequences ask for to a host's upcoming requests."""
+"""Applies the load that fault sequences ask for to a host's upcoming requests.
+
+A large run has dozens of overrides, and changes them several times a second. So the NumPy calls
+are per mode, and not per override.
+"""
 
 from collections.abc import Iterable
 
@@ -24,21 +28,24 @@ def apply_overrides(
     planner: Planner,
 ) -> BoolArray:
     """Return which requests have changed. A repeated call changes none."""
-    before = upcoming.copy()
-    bursts = [item for item in overrides if item.mode == "burst"]
-    period = max(_WRITES_PER_BURST_WRITE * len(bursts), table.any_server // _MAX_BURST_SERVERS)
-    for index, item in enumerate(bursts):
-        entries = np.flatnonzero(np.isin(table.servers, [*item.servers, table.any_server]).all(1))
-        mask = upcoming["seed"] // 256 % period == index
-        mask &= requests.select_plain_writes(upcoming)
-        if len(entries) and mask.any():
-            upcoming[mask] = planner.aim_writes(upcoming[mask], entries)
-    is_override_read = requests.select_inserted_reads(upcoming)
-    for item in (item for item in overrides if item.mode != "burst"):
-        for addresses in upcoming["address"], upcoming["address"] + upcoming["count"] - 1:
-            mask = _select_copies(table, addresses, item).any(axis=1) & ~is_override_read
-            upcoming["count"][mask] = requests.CANCELLED
-    is_changed: BoolArray = upcoming != before
+    is_changed = np.zeros(len(upcoming), np.bool_)
+    if bursts := [item for item in overrides if item.mode == "burst"]:
+        period = max(_WRITES_PER_BURST_WRITE * len(bursts), table.any_server // _MAX_BURST_SERVERS)
+        burst_indexes = upcoming["seed"] // 256 % period
+        is_chosen = (burst_indexes < len(bursts)) & requests.select_plain_writes(upcoming)
+        for index in sorted(set(burst_indexes[is_chosen].tolist())):
+            is_listed = _mark_servers(table, [*bursts[index].servers, table.any_server])
+            if len(entries := is_listed[table.servers].all(axis=1).nonzero()[0]):
+                indexes = (is_chosen & (burst_indexes == index)).nonzero()[0]
+                upcoming.put(indexes, planner.aim_writes(upcoming.take(indexes), entries))
+                is_changed[indexes] = True
+    if servers := [server for item in overrides if item.mode != "burst" for server in item.servers]:
+        starts, counts = upcoming["address"], upcoming["count"]
+        copies = _list_copies(table, np.array((starts, starts + counts - 1)))
+        mask = _mark_servers(table, servers)[copies].any(axis=(0, 2))
+        mask &= (counts != requests.CANCELLED) & ~requests.select_inserted_reads(upcoming)
+        counts[mask] = requests.CANCELLED
+        is_changed |= mask
     return is_changed
 
 
@@ -46,12 +53,26 @@ def list_override_reads(
     overrides: list[LoadOverride], table: ServerTable, recent_writes: Iterable[Hint]
 ) -> list[Hint]:
     """Return the ranges to read at once. A planned request would get its range too early."""
-    recent, reads = np.array(list(recent_writes), np.int64).reshape(-1, 2), list[Hint]()
-    for item in (item for item in overrides if item.mode == "reads"):
-        ranges = recent[_select_copies(table, recent[:, 0], item).all(axis=1)]
-        reads += map(tuple, ranges[::-1][:_READS_PER_SCAN].tolist())
+    if not (server_sets := [set(item.servers) for item in overrides if item.mode == "reads"]):
+        return []
+    recent = list(recent_writes)[::-1]
+    copies = _list_copies(table, np.array([address for address, _ in recent], np.int64))
+    indexes = _mark_servers(table, set().union(*server_sets))[copies].all(axis=1).nonzero()[0]
+    candidates = list(zip(indexes.tolist(), copies[indexes].tolist(), strict=True))
+    reads: list[Hint] = []
+    for servers in server_sets:
+        ranges = [recent[index] for index, row in candidates if servers.issuperset(row)]
+        reads += ranges[:_READS_PER_SCAN]
     return reads
 
 
-def _select_copies(table: ServerTable, addresses: Int64Array, override: LoadOverride) -> BoolArray:
-    return np.isin(table.servers[table.get_entries(addresses)], override.servers)
+def _list_copies(table: ServerTable, addresses: Int64Array) -> Int64Array:
+    """Return the servers of each of `addresses`, along a further axis."""
+    return table.servers.take(table.get_entries(addresses), axis=0)
+
+
+def _mark_servers(table: ServerTable, servers: Iterable[int]) -> BoolArray:
+    """Return by server index whether it is among `servers`."""
+    is_listed = np.zeros(table.any_server + 1, np.bool_)
+    is_listed[[server for server in servers if server <= table.any_server]] = True
+    return is_listed
