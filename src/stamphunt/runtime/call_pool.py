@@ -12,8 +12,10 @@ from collections.abc import Callable
 from queue import SimpleQueue
 from typing import Any, TypeVar
 
+from stamphunt.transport.method import FutureReceiver, Receiver
+
 Result = TypeVar("Result")
-_Call = tuple[Callable[[], Any], asyncio.Future[Any]]
+_Call = tuple[Callable[[], Any], Receiver[Any]]
 
 
 async def run_in_thread(function: Callable[[], Result]) -> Result:
@@ -31,17 +33,21 @@ class CallPool:
         self._threads: list[threading.Thread] = []
         self._outstanding_count = 0
         self._calls: SimpleQueue[_Call | None] = SimpleQueue()
-        self._outcomes: deque[tuple[asyncio.Future[Any], Any, Exception | None]] = deque()
+        self._outcomes: deque[tuple[Callable[[Any], None], Any]] = deque()
         self._is_delivery_scheduled = False
 
     def run_call(self, function: Callable[[], Result]) -> asyncio.Future[Result]:
-        future: asyncio.Future[Result] = self._loop.create_future()
+        future: asyncio.Future[Any] = self._loop.create_future()
+        self.start_call(lambda: None if future.cancelled() else function(), FutureReceiver(future))
+        return future
+
+    def start_call(self, function: Callable[[], Result], receiver: Receiver[Result]) -> None:
+        """`receiver` gets the outcome on the event loop, one iteration sooner than a future."""
         self._outstanding_count += 1
         if len(self._threads) < min(self._outstanding_count, self._max_thread_count):
             self._threads.append(threading.Thread(target=self._serve_calls, daemon=True))
             self._threads[-1].start()
-        self._calls.put((function, future))
-        return future
+        self._calls.put((function, receiver))
 
     def close(self) -> None:
         """Let the threads end once all calls have returned."""
@@ -55,12 +61,12 @@ class CallPool:
 
     def _serve_calls(self) -> None:
         while call := self._calls.get():
-            function, future = call
+            function, receiver = call
             try:
-                self._outcomes.append((future, None if future.cancelled() else function(), None))
+                self._outcomes.append((receiver.set_result, function()))
             except Exception as error:
-                self._outcomes.append((future, None, error))
-            del call, function, future  # an idle thread must not keep the bytes alive
+                self._outcomes.append((receiver.set_exception, error))
+            del call, function, receiver  # an idle thread must not keep the bytes alive
             if not self._is_delivery_scheduled:
                 self._is_delivery_scheduled = True
                 with contextlib.suppress(RuntimeError):  # the event loop is closed
@@ -68,12 +74,11 @@ class CallPool:
 
     def _deliver_outcomes(self) -> None:
         self._is_delivery_scheduled = False
-        while self._outcomes:
-            future, result, error = self._outcomes.popleft()
-            self._outstanding_count -= 1
-            if future.cancelled():
-                continue
-            if error is None:
-                future.set_result(result)
-            else:
-                future.set_exception(error)
+        try:
+            while self._outcomes:
+                deliver_outcome, outcome = self._outcomes.popleft()
+                self._outstanding_count -= 1
+                deliver_outcome(outcome)
+        except Exception:
+            self._loop.call_soon(self._deliver_outcomes)
+            raise

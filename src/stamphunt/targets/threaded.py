@@ -58,8 +58,12 @@ class _QueuedCall(NamedTuple):
     checks_file_size: bool
     on_complete: Callable[[Int64Array], None]
 
-    def complete_request(self, _: object) -> None:
+    def set_result(self, _: object) -> None:
         self.on_complete(np.array([self.request_index], np.int64))
+
+    def set_exception(self, error: Exception) -> None:
+        logger.error("request_index=%d failed", self.request_index, exc_info=error)
+        self.set_result(None)
 
 
 class ThreadedSession:
@@ -81,8 +85,7 @@ class ThreadedSession:
         size_checks = self._select_size_checks(batch)
         for index in range(len(batch.addresses)):
             request = _QueuedCall(batch, index, index in size_checks, on_complete)
-            future = self._pool.run_call(partial(self._execute_request, request))
-            future.add_done_callback(request.complete_request)
+            self._pool.start_call(partial(self._execute_request, request), request)
 
     async def fence_write(self, address: int, block_count: int, sequence: int) -> bool:
         return False
@@ -97,7 +100,7 @@ class ThreadedSession:
 
     def _select_size_checks(self, batch: IoBatch) -> set[int]:
         """Return the indexes of the reads for which the size of their file is checked."""
-        reads: list[int] = np.flatnonzero(~batch.is_write).tolist()
+        reads = [index for index, is_write in enumerate(batch.is_write.tolist()) if not is_write]
         if batch.checks_file_sizes:
             file_indexes, _ = split_address(batch.addresses[reads])
             return set(dict(zip(file_indexes.tolist(), reads, strict=True)).values())

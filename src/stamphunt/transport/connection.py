@@ -22,6 +22,7 @@ from msgspec import DecodeError, Struct
 
 from stamphunt.transport.codec import ENCODER
 from stamphunt.transport.method import (
+    FutureReceiver,
     Method,
     Receiver,
     RemoteError,
@@ -72,23 +73,6 @@ class _DeferredReply(Struct, gc=False):
         self.connection._send_error(self.request_id, error)
 
 
-class _FutureReceiver(Struct):
-    future: asyncio.Future[Any]
-    timer: asyncio.TimerHandle | None = None
-
-    def set_result(self, result: object) -> None:
-        if self.timer:
-            self.timer.cancel()
-        if not self.future.done():
-            self.future.set_result(result)
-
-    def set_exception(self, error: Exception) -> None:
-        if self.timer:
-            self.timer.cancel()
-        if not self.future.done():
-            self.future.set_exception(error)
-
-
 class Connection(asyncio.Protocol):
     """Requests reach their handlers in the order in which they were sent."""
 
@@ -117,7 +101,7 @@ class Connection(asyncio.Protocol):
         self, method: Method[Request, Response], request: Request, timeout: float | None
     ) -> asyncio.Future[Response]:
         """Send the request now. The future fails with RpcError."""
-        receiver = _FutureReceiver(self._loop.create_future())
+        receiver = FutureReceiver(self._loop.create_future())
         request_id = self.send_request(method, request, receiver)
         if timeout:
             receiver.timer = self._loop.call_later(timeout, self._expire_call, request_id, timeout)

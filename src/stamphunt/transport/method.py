@@ -1,7 +1,10 @@
 """Typed RPC methods, and the errors of a call."""
 
+import asyncio
 import zlib
 from typing import Any, ClassVar, Generic, Protocol, TypeVar
+
+from msgspec import Struct
 
 from stamphunt.transport.codec import create_decoder
 
@@ -57,6 +60,25 @@ class Receiver(Protocol[Result_contra]):
     def set_result(self, result: Result_contra, /) -> None: ...
 
     def set_exception(self, error: Exception, /) -> None: ...
+
+
+class FutureReceiver(Struct):
+    """A Receiver that completes `future`, unless it was cancelled."""
+
+    future: asyncio.Future[Any]
+    timer: asyncio.TimerHandle | None = None
+
+    def set_result(self, result: object) -> None:
+        if self.timer:
+            self.timer.cancel()
+        if not self.future.done():
+            self.future.set_result(result)
+
+    def set_exception(self, error: Exception) -> None:
+        if self.timer:
+            self.timer.cancel()
+        if not self.future.done():
+            self.future.set_exception(error)
 
 
 class Method(Generic[Request, Response]):

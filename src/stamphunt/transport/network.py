@@ -157,6 +157,8 @@ class Network:
         self, name: str, method: Method[Request, Response], request: Request, timeout: float | None
     ) -> Response:
         """Call once over the shared connection. Connecting and the reply get `timeout` each."""
+        if not self._lacks_connection(name) and (task := self._shared[name]).done():
+            return await task.result().call(method, request, timeout)
         try:
             async with asyncio.timeout(timeout):
                 connection = await self.get_connection(name)

@@ -89,6 +89,13 @@ def _run_work(future, function, *arguments):
     return future
 
 
+def _deliver_outcome(receiver, future):
+    if error := future.exception():
+        receiver.set_exception(error)
+    else:
+        receiver.set_result(future.result())
+
+
 def replace_system(loop, seed, directory, on_file_operation):
     _replace_clocks(loop)
     _replace_entropy(seed)
@@ -130,6 +137,9 @@ def _replace_entropy(seed):
 
 def _replace_threads(loop):
     ThreadPoolExecutor.submit = lambda _, *call: _run_work(Future(), *call)
+    CallPool.start_call = lambda _, function, receiver: loop.run_in_executor(
+        None, function
+    ).add_done_callback(functools.partial(_deliver_outcome, receiver))
     CallPool.run_call = lambda _, function: loop.run_in_executor(None, function)
     start_thread = threading.Thread.start  # for the checks after the run
     threading.Thread.start = lambda thread: (
