@@ -12,10 +12,11 @@ import numpy as np
 from msgspec import DecodeError, Struct, msgpack
 
 from stamphunt.clock import machine as machine_clock
-from stamphunt.clock.client import ClockClient, Exchange
+from stamphunt.clock.client import ClockClient
 from stamphunt.clock.machine import create_machine_clock
 from stamphunt.judge.ordering.host_timeline import HostTimeline
 from stamphunt.judge.ordering.rows import concatenate_rows
+from stamphunt.judge.ordering.saved_exchanges import load_exchanges, save_exchanges
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.records import TIMED_RECORD_DTYPE
 from stamphunt.runtime.context import NodeContext
@@ -24,19 +25,18 @@ from stamphunt.runtime.disk import replace_file
 logger = logging.getLogger(__name__)
 
 STATE_FILE = "clock"
+_EXCHANGES_FILE = "exchanges"
 _MAX_EXCHANGE_INTERVAL_SECONDS = 0.4
 _TIME_FIELDS = "issued_at", "completed_at"
 _ONLY_CLOCK_INTERVAL_SECONDS = 10.0
 _STAGGER_SECONDS = 0.0007
 _STAGGER_SLOTS = 256
 _MAX_SAMPLE_COUNT = 4
-_SAVED_EXCHANGES = 64  # for the records that a restarted relay finds in the spools
 
 
 class _EncoderState(Struct):
     clock_id: int
     spool_id: int
-    exchanges: list[Exchange]
 
 
 class BatchEncoder:
@@ -48,6 +48,7 @@ class BatchEncoder:
     def __init__(self, context: NodeContext, spool_directory: Path) -> None:
         self._context = context
         self._path = spool_directory / STATE_FILE
+        self._exchanges_path = spool_directory / _EXCHANGES_FILE
         self._clock = create_machine_clock(context, "client")
         self._client = ClockClient(context, self._clock)
         self._exchange_lock = asyncio.Lock()
@@ -62,14 +63,15 @@ class BatchEncoder:
             state = msgpack.decode(self._path.read_bytes(), type=_EncoderState)
         # The spool files of another boot are incomplete, and their times cannot be converted.
         self.is_new_spool = state is None or state.clock_id != self._clock.id
+        exchanges = load_exchanges(self._exchanges_path, self._clock.id)
         if state is None or self.is_new_spool:
-            self._start_timeline(secrets.randbits(63), [])
+            self._start_timeline(secrets.randbits(63), exchanges[:0])
         else:
-            self._start_timeline(state.spool_id, state.exchanges)
+            self._start_timeline(state.spool_id, exchanges)
 
     def reset_spool(self) -> None:
         """Declare that outcomes were lost. The host's earlier intents then become unknown."""
-        self._start_timeline(secrets.randbits(63), self._get_recent_exchanges())
+        self._start_timeline(secrets.randbits(63), self._timeline.exchanges)
 
     async def run(self) -> None:
         """Keep exchanging timestamps while `encode_records` is not being called."""
@@ -127,24 +129,22 @@ class BatchEncoder:
                 self._save_state()
             self._is_synchronized.set()
 
-    def _start_timeline(self, spool_id: int, exchanges: list[Exchange]) -> None:
+    def _start_timeline(self, spool_id: int, exchanges: RecordArray) -> None:
         context = self._context
         self._timeline = HostTimeline(context.spec.layout, context.index, self._clock.id, spool_id)
-        for exchange in exchanges:
-            self._timeline.add_exchange(exchange)
+        self._timeline.exchanges, self._is_state_saved = exchanges, False
         self._save_state()
 
-    def _get_recent_exchanges(self) -> list[Exchange]:
-        rows = self._timeline.exchanges[-_SAVED_EXCHANGES:][list(Exchange._fields)].tolist()
-        return [Exchange._make((*times, bool(is_exact))) for *times, is_exact in rows]
-
     def _save_state(self) -> None:
-        """An outdated or missing file only widens the intervals that a restarted relay reports."""
-        state = _EncoderState(self._clock.id, self._timeline.spool_id, self._get_recent_exchanges())
         try:
-            replace_file(self._path, msgpack.encode(state), durable=False)
+            if not self._is_state_saved:
+                state = _EncoderState(self._clock.id, self._timeline.spool_id)
+                replace_file(self._path, msgpack.encode(state), durable=False)
+                self._is_state_saved = True
+            save_exchanges(self._exchanges_path, self._clock.id, self._timeline.exchanges)
         except OSError as error:
-            logger.warning("cannot write %s: %s", self._path, error)
+            self._is_state_saved = False
+            logger.warning("cannot write the clock's files in %s: %s", self._path.parent, error)
 
 
 def _require_timed_records(records: RecordArray) -> RecordArray:
