@@ -35,7 +35,7 @@ def apply_overrides(
         is_chosen = (burst_indexes < len(bursts)) & requests.select_plain_writes(upcoming)
         for index in sorted(set(burst_indexes[is_chosen].tolist())):
             is_listed = _mark_servers(table, [*bursts[index].servers, table.any_server])
-            if len(entries := is_listed[table.servers].all(axis=1).nonzero()[0]):
+            if len(entries := np.flatnonzero(is_listed[table.servers].all(axis=1))):
                 indexes = (is_chosen & (burst_indexes == index)).nonzero()[0]
                 upcoming.put(indexes, planner.aim_writes(upcoming.take(indexes), entries))
                 is_changed[indexes] = True
@@ -57,7 +57,7 @@ def list_override_reads(
         return []
     recent = list(recent_writes)[::-1]
     copies = _list_copies(table, np.array([address for address, _ in recent], np.int64))
-    indexes = _mark_servers(table, set().union(*server_sets))[copies].all(axis=1).nonzero()[0]
+    indexes = np.flatnonzero(_mark_servers(table, set().union(*server_sets))[copies].all(axis=1))
     candidates = list(zip(indexes.tolist(), copies[indexes].tolist(), strict=True))
     reads: list[Hint] = []
     for servers in server_sets:
