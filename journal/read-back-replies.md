@@ -19,3 +19,6 @@ generation. Disabling that failed no test, because the first read of any other w
 
 The replies are not counted as reads, and `explain` and `export` do not list them. A reply with the older content of a fenced write is
 journaled, but decides nothing: that would mark most blocks with a timeout as changed during the final audit.
+
+`verify` at first journaled no replies, so a write that only it had returned could be reverted before the next `verify` or continuation.
+It appends the same message now (`test_simulated_verified_replies.py`).

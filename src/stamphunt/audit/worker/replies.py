@@ -15,7 +15,7 @@ async def journal_replies(
     context: NodeContext, judges: Judges, found: Observation, start_positions: list[int]
 ) -> None:
     """Under `linearizable`, an unknown write that a client has read must not be reverted."""
-    if context.spec.contract.consistency != "linearizable" or context.is_verify:
+    if context.spec.contract.consistency != "linearizable":
         return
     history, contents = found.history, found.rows[0]
     mask = (np.diff(history.states.offsets) > 1) & (contents > 0)
