@@ -47,7 +47,7 @@ that ends as `pending` writes no last token, and leaves its commit marks.
 
 **Limits.**
 
-- A snapshot from during a run that then crashed has the current token. Only the commit marks of that machine expose it, so elsewhere it needs `--moved`.
+- A snapshot from during a run that then crashed has the current token. Only the commit marks of that machine expose it, so elsewhere it is [refused](#copies-of-a-crashed-run).
 - A stop and a resume must use the record before the probe file's copies are compared. A store that repairs on a read can then hide a wrong copy of that file.
 - A copy's verification first reads the tokens from the replicas, which repairs nothing. If none can be read, an outdated copy is still
   refused only after its read-back.
@@ -61,6 +61,20 @@ that ends as `pending` writes no last token, and leaves its commit marks.
 one is now refused as such, a current one is accepted, and the campaign's test removes the record to keep its case.
 `test_restored_snapshot_of_a_crashed_run_causes_no_finding` removed the commit marks and expected the counter to refuse the
 snapshot. It now checks the refusal with the marks, also under `--moved`, and the one without them.
+
+## Copies of a crashed run
+
+`--moved` accepted a copy from during a run on another machine. If the run had gone on before its crash, `finish` reported its later writes.
+A copy from after the crash has the same files as one from just before it, so the user cannot know either.
+
+| Option | Result |
+|---|---|
+| Search the store for stamps that the journal lacks | Not built. A later truncation or fault leaves no such stamp, and looks like a defect |
+| Write a token every few seconds | Not built. It only shortens the gap |
+| Accept a `pass`, and withdraw findings afterwards | Not built. The hook, the status and the saved history have shown them by then |
+| Refuse a copy without a verdict file, a last token or commit marks, also with `--moved` | Chosen. `clean` needs no history, and still works |
+
+**Cost.** A crashed local run needs its original directory, or its machine's state directory. A cluster's journal is not in the directory.
 
 ## Continuations
 

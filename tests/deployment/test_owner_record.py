@@ -12,12 +12,15 @@ from msgspec import structs
 
 from stamphunt.coordinator.status import create_verdict
 from stamphunt.deployment import announcement, commands, owner_record
-from stamphunt.deployment.cleaning import clean_machine, record_continuation
+from stamphunt.deployment.cleaning import clean_machine, clean_run, record_continuation
+from stamphunt.deployment.continuation import check_history_is_current
 from stamphunt.deployment.machine import MachineRun
 from stamphunt.deployment.owner_record import check_owner_record, inherit_tokens, record_writes
 from stamphunt.deployment.ownership import accept_moved_directory, record_ownership
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.layout import split_address
+from stamphunt.model.output_files import METADATA_FILE, NODES_DIRECTORY
+from stamphunt.runtime import commit_marks
 from stamphunt.runtime import run_directory as files
 from stamphunt.targets.control_protocol import ProbeFileCopy, ProbeFileScan
 from stamphunt.targets.directory import DirectoryReplicaReader
@@ -141,6 +144,37 @@ def test_copy_from_during_a_run_is_outdated_by_its_end(run):
             run.check_directory(snapshot)
     with pytest.raises(ConfigurationError, match="is outdated"):
         run.check_moved_directory(snapshot)
+
+
+def move_running_directory(run, monkeypatch, has_marks=False, is_stopped=False):
+    """Return a copy from during a run that writes no last token, and whose directory is lost."""
+    (run.directory / METADATA_FILE).touch()
+    (run.directory / NODES_DIRECTORY).mkdir(exist_ok=True)
+    monkeypatch.setattr(owner_record, "_release_files", lambda *_: None)
+    monkeypatch.setattr(commit_marks, "SHARED_MEMORY_DIRECTORY", run.root)
+    with record_writes(run.directory, run.spec, None):
+        if has_marks:
+            (directory,) = run.root.glob("*-commits-*")
+            (directory / "journal-0").touch()
+        if is_stopped:
+            files.write_json(run.directory / "verdict.json", create_verdict(run.spec))
+        snapshot = run.copy_directory()
+    run.check_moved_directory(snapshot)
+    accept_moved_directory(snapshot)  # a repeated `--moved` must change nothing
+    return snapshot
+
+
+def test_moved_copy_from_during_a_run_is_refused_on_another_machine(run, monkeypatch):
+    snapshot = move_running_directory(run, monkeypatch)
+    with pytest.raises(ConfigurationError, match="may lack the last writes"):
+        commands.finish_run(snapshot, cluster_file=None, host_config=None, on_status=None)
+    clean_run(snapshot, discard_history=True, may_have_moved=True)
+    assert not run.probe_file.exists()
+
+
+@pytest.mark.parametrize("proof", ["has_marks", "is_stopped"])
+def test_moved_copy_is_accepted_with_a_proof_of_its_last_commit(run, monkeypatch, proof):
+    check_history_is_current(move_running_directory(run, monkeypatch, **{proof: True}), run.spec)
 
 
 @pytest.mark.parametrize("damage", ["zeros", "garbage", "rollback", "truncation", "deletion"])

@@ -17,7 +17,7 @@ from stamphunt.agent.spawner import set_parent_death_signal
 from stamphunt.archive.saved_shard import HISTORY_DIRECTORY
 from stamphunt.coordinator.recorded_findings import read_recorded_status
 from stamphunt.deployment.leftover_faults import has_leftover_faults
-from stamphunt.deployment.owner_record import inherit_tokens
+from stamphunt.deployment.owner_record import check_copy_is_complete, inherit_tokens
 from stamphunt.deployment.ownership import (
     check_node_data,
     check_not_outdated,
@@ -127,6 +127,8 @@ def check_history_is_current(directory: Path, spec: RunSpec) -> None:
     check_node_data(directory, spec)
     if is_verification_due(directory):
         files.check_not_retired((directory / _EARLIER_RUN_LINK).readlink())
+    else:
+        check_copy_is_complete(directory, spec)
     check_not_outdated(directory, spec)
 
 

@@ -21,7 +21,7 @@ from stamphunt.deployment.owner_storage import (
 )
 from stamphunt.deployment.ownership import get_directory_origin, has_private_store, record_ownership
 from stamphunt.model.errors import ConfigurationError
-from stamphunt.model.output_files import OWNER_TOKENS_FILE
+from stamphunt.model.output_files import OWNER_TOKENS_FILE, VERDICT_FILE
 from stamphunt.model.run import FORMAT_VERSION, RunSpec
 from stamphunt.model.stored_json import read_json
 from stamphunt.runtime.commit_marks import (
@@ -89,6 +89,25 @@ def check_end_is_recorded(directory: Path, spec: RunSpec) -> None:
             f"{directory} is a copy of a run's directory, and may be outdated: that run has "
             "recorded no end in the store. If the run has not gone on since this copy was made, "
             "pass --moved"
+        )
+
+
+def check_copy_is_complete(directory: Path, spec: RunSpec) -> None:
+    """Raise ConfigurationError for a copy whose journal may lack the run's last records.
+
+    A copy from during a local run has the same token and files as one from after its crash. Only
+    the commit marks tell them apart, so `--moved` does not override this.
+    """
+    has_local_journal = len(spec.machine_names) == 1 and not has_private_store(spec)
+    if not has_local_journal or get_directory_origin(directory) == "original":
+        return
+    has_ended = (directory / VERDICT_FILE).exists() or _load_tokens(directory).is_released
+    if not (has_ended or has_commit_marks(directory, spec)):
+        raise ConfigurationError(
+            f"{directory} is a copy of a run's directory, and may be outdated: it was made while "
+            "that run was running or after its crash, so its history may lack the last writes. "
+            "Use it on the run's machine, or with that machine's XDG_STATE_HOME. "
+            "`stamphunt clean --moved --discard-history` deletes its files in the store"
         )
 
 

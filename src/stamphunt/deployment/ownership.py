@@ -104,7 +104,8 @@ def accept_moved_directory(directory: Path) -> None:
         elif not _is_copy(directory, identity):
             # Its last commit may be in a disk image, or on a disk that a fault has wiped.
             check_ownership(directory, spec := files.read_spec(directory))
-            remove_commit_marks(directory, spec)
+            if not identity.is_moved:  # only the marks prove that a moved directory is complete
+                remove_commit_marks(directory, spec)
         else:
             _transfer_ownership(directory, identity)
 

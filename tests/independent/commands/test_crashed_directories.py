@@ -84,6 +84,7 @@ def test_restored_snapshot_of_a_crashed_run_causes_no_finding(tmp_path, store):
     assert_refusal(run_command("finish", directory, "--moved"), "is outdated")
     remove_commit_marks(directory, read_spec(directory))  # as on another machine
     assert_refusal(run_command("finish", directory), "may be outdated")
+    assert_refusal(run_command("finish", directory, "--moved"), "may be outdated")
 
 
 @pytest.mark.parametrize("is_rebooted", [False, True])
