@@ -24,6 +24,10 @@ exactly if the piece is, so the rules for whole blocks apply unchanged.
 `bytes_lost`. A stale piece of under 48 bytes is a `corrupt_block`. The preflight check ignores a wrong one, because a late
 probe may return a stamp that it does not know. A replay looks for the write of such a piece in 64 earlier pages of its block.
 
+**Only tiny pieces.** If a write landed inside a read whose pieces were all under 48 bytes, no piece named a version, and the read counted as
+failed. A correct store could so exceed `max_error_fraction`. The result is now the last version that fills 48 consecutive bytes of the joined
+block. Two words confirm it as in one piece, so some reply has returned it during the request.
+
 **Late replies.** The read-back and the preflight check closed sessions with outstanding requests, and only a `ThreadedSession`
 was sure to report those. A contract test cannot make a real store reply late, so `DrainingSession` postpones the close.
 `test_hung_mount_gets_a_bounded_number_of_reads` failed once on a busy machine, with 136 reads. By reading, concurrent scans could

@@ -25,14 +25,16 @@ BOUNDARIES = [1, 16, 28, 32, 300, 512, 700, 1008, 1016, 1020]
 
 
 class SplittingClient:
-    def __init__(self, boundary, contents):
+    def __init__(self, boundary, contents, max_reply_size=None):
         """`contents` has the block at the time of each call. Further calls fail."""
         self._boundary, self._contents = boundary, iter(contents)
+        self._max_reply_size = max_reply_size
 
     def read_into(self, path, offset, buffer):
         if offset >= LAYOUT.file_size:  # the size check
             return 0
         data = next(self._contents)[offset : self._boundary if offset < self._boundary else None]
+        data = data[: self._max_reply_size]
         buffer[: len(data)] = data
         return len(data)
 
@@ -59,14 +61,14 @@ def append_piece(history, piece):
     append_read(history, content, piece.encode_payload() if content < 0 else b"")
 
 
-async def read_block(history, boundary, contents):
+async def read_block(history, boundary, contents, max_reply_size=None):
     """Enter the replies and the request in `history`. Return the request's block, or None."""
 
     async def record_piece(read):
         append_read(history, read.content, read.payload)
 
     request = history.begin_read()
-    session = ThreadedSession(SplittingClient(boundary, contents), LAYOUT)
+    session = ThreadedSession(SplittingClient(boundary, contents, max_reply_size), LAYOUT)
     with contextlib.closing(session):
         batch = await call_block(session, LAYOUT, 0, 1, None, record_piece)
     if batch.statuses[0] != BlockStatus.OK:
@@ -89,6 +91,20 @@ async def test_write_between_two_calls_gives_no_mix(boundary, is_written, old_ca
     history, contents = create_history(is_written, 1), [old] * old_call_count + [new] * 3
     assert await read_block(history, boundary, contents) in (old, new)
     assert [history.get_kinds(consistency) for consistency in MODELS] == [[], []]
+
+
+@pytest.mark.parametrize("reply_size", [7, 32, MIN_IDENTIFYING_SIZE - 1])
+@pytest.mark.parametrize("old_call_count", [2, 3, 10, 21])
+@pytest.mark.parametrize("is_old_legal", [True, False])
+async def test_read_of_unidentifiable_pieces_around_a_write_is_served(
+    reply_size, old_call_count, is_old_legal
+):
+    history = create_history(1, 1) if is_old_legal else create_history(2)
+    contents = itertools.chain([OLD] * old_call_count, itertools.repeat(NEW))
+    assert await read_block(history, 0, contents, reply_size) in (OLD, NEW)
+    has_old_stamp = reply_size * (old_call_count - 1) > 24  # the header's first bytes are equal
+    for consistency in MODELS:
+        assert bool(history.get_kinds(consistency)) == (has_old_stamp and not is_old_legal)
 
 
 @pytest.mark.parametrize("boundary", BOUNDARIES)

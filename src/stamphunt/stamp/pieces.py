@@ -56,6 +56,15 @@ def list_edge_stamps(layout: Layout, address: int, piece: BlockPiece) -> list[in
     return [stamp for edge in edges if (stamp := _decode_stamp(layout, address, edge)) is not None]
 
 
+def find_contained_stamp(layout: Layout, address: int, block: bytes) -> int | None:
+    """Return the last version of which `block` has MIN_IDENTIFYING_SIZE consecutive bytes."""
+    for start in range(len(block) - MIN_IDENTIFYING_SIZE, -1, -_WORD_SIZE):
+        piece = BlockPiece(start, block[start : start + MIN_IDENTIFYING_SIZE])
+        if (stamp := _decode_stamp(layout, address, piece)) is not None:
+            return stamp
+    return None
+
+
 def complete_piece(layout: Layout, address: int, piece: BlockPiece, stamps: Sequence[int]) -> bytes:
     """Return a block with `piece`, continued at each end by the best match among `stamps`.
 

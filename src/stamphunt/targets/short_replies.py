@@ -7,7 +7,12 @@ import numpy as np
 
 from stamphunt.model.layout import Layout
 from stamphunt.stamp.blocks import generate_block, identify_bytes
-from stamphunt.stamp.pieces import MIN_IDENTIFYING_SIZE, BlockPiece, identify_piece
+from stamphunt.stamp.pieces import (
+    MIN_IDENTIFYING_SIZE,
+    BlockPiece,
+    find_contained_stamp,
+    identify_piece,
+)
 from stamphunt.targets.protocol import BlockStatus, IoBatch, ShortReply
 
 
@@ -41,8 +46,9 @@ def resolve_joined_blocks(
 ) -> None:
     """Remove the mixes that joining `reads`, which are judged separately, has put into `batch`.
 
-    A write can land between two replies. Such a block gets the version of one of its pieces, or
-    the status UNKNOWN if none identifies one. A block with a piece that is invalid in itself stays.
+    A write can land between two replies. Such a block gets a version that one piece identifies, or
+    else several adjacent ones, or the status UNKNOWN. One with a piece that is invalid in itself
+    stays.
     """
     joined: dict[int, list[BlockRead]] = {}
     for read in reads:
@@ -59,7 +65,9 @@ def resolve_joined_blocks(
             or any(p.content < 0 and p.end - p.start >= MIN_IDENTIFYING_SIZE for p in pieces)
         ):
             continue
-        if stamps := [piece.content for piece in pieces if piece.content >= 0]:
-            block[:] = np.frombuffer(generate_block(layout, address, stamps[-1]), np.uint8)
+        stamps = [piece.content for piece in pieces if piece.content >= 0]
+        stamp = stamps[-1] if stamps else find_contained_stamp(layout, address, block.tobytes())
+        if stamp is not None:
+            block[:] = np.frombuffer(generate_block(layout, address, stamp), np.uint8)
         else:
             batch.statuses[index] = BlockStatus.UNKNOWN
