@@ -42,7 +42,9 @@ a repeated read-back or probe can damage a replica that those cursors count as c
 Two traps: the audit for late writes depends on when the last comparison *began*, so that time is saved too. And no later pass follows the last
 comparison, so its records have a digest of their locations.
 
-It applies only without findings, because the manifest of waived damage needs each audit to report every wrong copy again.
+At first it applied only without findings, on the guess that the manifest of waived damage needs each audit to be repeated. It does not: rows are
+journaled with their stage before a cursor passes them. Only the reported scripts and the digests of their copies were in memory alone, and
+are now saved too (`test_crash_after_a_finding_repeats_no_read`). The last comparison of scripted files has no cursors, so it starts again.
 An unfinished audit of scripted files starts again.
 
 ## Measurements

@@ -12,11 +12,14 @@ from msgspec import Struct
 
 from stamphunt.audit.files.auditor import ScriptAuditRecord
 from stamphunt.coordinator.components import Components
+from stamphunt.coordinator.scripted_files import ReportedScripts
 from stamphunt.coordinator.state import CoordinatorState
+from stamphunt.metadata.chunked_value import ChunkedValue
 from stamphunt.metadata.stored_value import StoredValue
 from stamphunt.model.evidence import ProbeEvidence
 
 _KEY = "audit/closing"
+_REPORTED_SCRIPTS_KEY = "audit/reported_scripts"
 
 # The first comparison follows the closing probes, and the second one the audit for late writes.
 ComparisonName = Literal["comparison", "late_comparison"]
@@ -27,6 +30,7 @@ class _SavedProgress(Struct):
     id: str = ""
     fault_times: tuple[float, float] = (0.0, 0.0)  # of the store's last fault before the audit
     script_audits: dict[int, ScriptAuditRecord] = {}  # by shard
+    has_reported_scripts: bool = False  # there may be too many for one value
     probes: ProbeEvidence | None = None
     comparison_seconds: dict[ComparisonName, float] = {}  # when each has begun
 
@@ -38,6 +42,9 @@ class ClosingProgress:
         self._state = state
         self._session = session
         self._stored = StoredValue(components.context.metadata, _KEY, _SavedProgress)
+        self._reported_scripts = ChunkedValue(
+            components.context.metadata, _REPORTED_SCRIPTS_KEY, ReportedScripts
+        )
         self._progress = _SavedProgress()
         self._comparison_name = ""
         self.is_restored = False
@@ -57,7 +64,10 @@ class ClosingProgress:
             await components.timeline.refresh()
             self.is_restored = self._is_current() and await components.auditor.restore_final_audit()
             if self.is_restored:
-                await components.files.restore_audit(self._progress.script_audits)
+                reported = ReportedScripts()
+                if self._progress.has_reported_scripts:
+                    reported = await self._reported_scripts.load_value()
+                await components.files.restore_audit(self._progress.script_audits, reported)
             else:
                 await self._discard_progress()
         return self.is_restored
@@ -65,12 +75,16 @@ class ClosingProgress:
     async def record_audit(self) -> None:
         """Call it once the first audit of the blocks and scripts is complete."""
         if not (self.is_restored or self._components.auditor.has_unaudited_fault()):
+            reported = self._components.files.get_reported_scripts()
             self._progress = _SavedProgress(
                 self._session,
                 secrets.token_hex(8),
                 self._components.auditor.get_fault_times(),
                 self._components.files.get_audit_records(),
+                has_reported_scripts=reported != ReportedScripts(),
             )
+            if self._progress.has_reported_scripts and self._is_current():
+                await self._reported_scripts.save_value(reported)
             await self._save_progress()
 
     async def record_probes(self, probes: ProbeEvidence) -> None:
@@ -108,13 +122,12 @@ class ClosingProgress:
     def _is_current(self) -> bool:
         """What makes it False is durable, or precedes the last comparison.
 
-        With a finding, each audit must report the damage again. A lost host can still write.
+        A lost host can still write. Findings do not matter: they are journaled with their stage.
         """
         components, drain = self._components, self._state.drain
         return (
             self._progress.session == self._session != b""
             and self._progress.fault_times == components.auditor.get_fault_times()
-            and not components.collector.ledger.count
             and not (drain is None or drain.lost_hosts or self._state.expired_steps)
         )
 

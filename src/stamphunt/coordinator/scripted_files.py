@@ -4,7 +4,7 @@ import asyncio
 import functools
 import math
 
-from msgspec import structs
+from msgspec import Struct, structs
 
 from stamphunt.agent.protocol import MAX_UNNOTICED_OUTAGE_SECONDS
 from stamphunt.archive.script_logs import save_script_log
@@ -19,6 +19,7 @@ from stamphunt.coordinator.phases import get_outage_timeout
 from stamphunt.findings.collector import FindingCollector
 from stamphunt.findings.scripted_files import make_ledger_key
 from stamphunt.journal.client import JournalClient
+from stamphunt.judge.files.identity import ScriptId
 from stamphunt.metadata.stored_value import StoredValue
 from stamphunt.model.load_override import LoadOverride
 from stamphunt.model.obligations import AccountName, Obligations
@@ -44,6 +45,13 @@ _COMMIT_TIMEOUT_SECONDS = 3.0
 _RETRY_SECONDS = 0.2
 _EXPIRED_CALLS_KEY = "coordinator/load/scripted_calls"
 _SAVE_INTERVAL_SECONDS = 0.25
+
+
+class ReportedScripts(Struct):
+    """The scripts in which the first audit has found damage."""
+
+    copy_digests: dict[ScriptId, set[int]] = {}  # of their wrong copies
+    read_back_ids: set[ScriptId] = set()
 
 
 class ScriptedFiles:
@@ -203,9 +211,17 @@ class ScriptedFiles:
             record.evidence = record.evidence.merge_evidence(retried)
         return records
 
-    async def restore_audit(self, records: dict[int, ScriptAuditRecord]) -> None:
-        """Call it instead of `audit_files`, with an earlier coordinator's `get_audit_records`."""
+    def get_reported_scripts(self) -> ReportedScripts:
+        return ReportedScripts(self._queue.copy_digests, self._resolver.reported_ids)
+
+    async def restore_audit(
+        self, records: dict[int, ScriptAuditRecord], reported: ReportedScripts
+    ) -> None:
+        """Call it instead of `audit_files`, with the results of an earlier coordinator's."""
         if self._auditors:
+            self._queue.copy_digests |= reported.copy_digests
+            self._queue.reported_ids.update(reported.copy_digests)
+            self._resolver.reported_ids |= reported.read_back_ids
             await gather_results(self._auditors[key].restore_audit(records[key]) for key in records)
             self._queue.begin_final_audit()
             self.final_evidence = self.get_evidence()
