@@ -13,3 +13,5 @@ So a run in which over a tenth of all calls fail that way, like the tester's, is
 **Cost.** More failures are tolerated during such a pause. They are counted as `fault_on_other_server`.
 
 **Test.** `test_errors_while_another_mount_is_paused_are_indirect` in `tests/coordinator/test_undisturbed_outcomes.py`.
+`test_timeouts_during_a_pause_of_another_mount_are_unobserved_whatever_their_cause` runs both twins in the simulation: a lock that the
+pause holds, and a hang of the same length. Both are `inconclusive` without a finding. So this is a limit in `docs/promises.md`, and no open bug.

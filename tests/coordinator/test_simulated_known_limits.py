@@ -1,15 +1,21 @@
 """Open defects, as whole runs on virtual time. Each test states the right behavior."""
 
+import asyncio
+import math
+from functools import partial
+
 import pytest
 
 from tests.support.simulation.whole_run.cases import Case, StoreDefect, TimedFault
 from tests.support.simulation.whole_run.defects import DefectInjector
 from tests.support.simulation.whole_run.pool import run_cases
+from tests.support.simulation.whole_run.store import SimulatedStore
 from tests.support.verdicts import create_fault
 
 pytestmark = pytest.mark.slow
 
 LOST_HOST = 2
+PAUSE_SECONDS = 8.0
 
 
 def run_damaging_case(case, variant):
@@ -61,3 +67,39 @@ def test_spooled_reply_of_a_lost_host_is_unobserved_whether_it_is_corrupt_or_not
         assert report.outcome == "pass", report
         (note,) = (reason for reason in report.reasons if "lost its last results" in reason)
         assert "are unobserved" in note and not note.startswith("0 ")
+
+
+def block_calls(cause):
+    """Calls wait for the paused mount's "lock", or for the end of an equally long "hang"."""
+    start_call = SimulatedStore.start_call
+
+    def is_blocked(store):
+        now, periods = store.loop.time(), store.truth.fault_periods.values()
+        if cause == "lock":
+            return any(period.healed_time == math.inf for period in periods)
+        return any(now < period.begin_time + PAUSE_SECONDS for period in periods)
+
+    def start_call_when_unblocked(store, call, groups, operation):
+        async def wait_and_call():
+            while is_blocked(store):
+                await asyncio.sleep(0.05)
+            return await start_call(store, call, groups, operation)
+
+        return asyncio.ensure_future(wait_and_call())
+
+    SimulatedStore.start_call = start_call_when_unblocked
+
+
+def test_timeouts_during_a_pause_of_another_mount_are_unobserved_whatever_their_cause():
+    fault = create_fault("client", "pause", [1], 2.0, PAUSE_SECONDS)
+    case = Case(0, load_seconds=14.0, has_files=False, planned_faults=(fault,), follow_ups=())
+    case = case._replace(limits={"max_unobserved_fraction": 1.0})  # of the paused host's writes
+    (control,) = run_cases([case])
+    assert control.report.outcome == "pass", control.report
+    for cause in "lock", "hang":
+        (result,) = run_cases([case], partial(block_calls, cause))
+        report = result.report
+        assert (report.outcome, report.finding_count) == ("inconclusive", 0), report
+        assert any("pauses of other mounts" in reason for reason in report.reasons), report
+        account = report.obligations["failed_calls"]
+        assert account["unobserved"]["fault_elsewhere"] and not account["violated"], account
