@@ -24,9 +24,18 @@ exactly if the piece is, so the rules for whole blocks apply unchanged.
 `bytes_lost`. A stale piece of under 48 bytes is a `corrupt_block`. The preflight check ignores a wrong one, because a late
 probe may return a stamp that it does not know. A replay looks for the write of such a piece in 64 earlier pages of its block.
 
-**Only tiny pieces.** If a write landed inside a read whose pieces were all under 48 bytes, no piece named a version, and the read counted as
-failed. A correct store could so exceed `max_error_fraction`. The result is now the last version that fills 48 consecutive bytes of the joined
-block. Two words confirm it as in one piece, so some reply has returned it during the request.
+**Only tiny pieces.** A correct store whose replies were all under 48 bytes was `inconclusive`. The first guess was the reads inside which a write
+landed: no piece named a version, so they counted as failed. Their result is now the last version that fills 48 consecutive bytes of the joined
+block. Two words confirm it as in one piece, so some reply has returned it during the request. A real run showed the larger cause: under
+`regular`, the relay took each piece for mixed bytes and read its block again, which gave more pieces and starved the writes.
+Pieces no longer cause a repetition. A mix whose pieces are all tiny therefore waits for the next ordinary read, or for the audit.
+
+| One run of 10 s each: replies of 40 bytes, 32 blocks of 512 bytes | Writes issued, of 600 | Failed reads | Verdict |
+|---|---|---|---|
+| Before | 30 | 3 | `inconclusive` |
+| Only the joined version | 39 | 0 | `inconclusive` |
+| Only without repetitions | about 545 | 8 | `pass` |
+| Both | about 545 | 0 | `pass` |
 
 **Late replies.** The read-back and the preflight check closed sessions with outstanding requests, and only a `ThreadedSession`
 was sure to report those. A contract test cannot make a real store reply late, so `DrainingSession` postpones the close.

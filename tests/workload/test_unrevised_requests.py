@@ -8,6 +8,7 @@ from stamphunt.model.content import make_stamp
 from stamphunt.model.load_override import LoadOverride
 from stamphunt.model.scenario import Contract
 from stamphunt.stamp.blocks import identify_bytes
+from stamphunt.stamp.pieces import BlockPiece, identify_piece
 from stamphunt.workload import requests
 from stamphunt.workload.dispatcher import Dispatcher
 from stamphunt.workload.messages import LoadControl, Steering
@@ -57,6 +58,18 @@ def host(tmp_path, monkeypatch):
     yield host
     host.spools.close()
     host.writer.close()
+
+
+def test_unidentified_pieces_are_not_read_again_and_do_not_hide_a_mix(host):
+    events, now = np.zeros(200, layout.EVENT_DTYPE), read_raw_time()
+    events["address"], events["operation"] = 8, make_stamp(WRITER, 17)
+    events["content"] = [
+        identify_piece(SPEC.layout, 8, BlockPiece(start, b"x")) for start in range(len(events))
+    ]
+    events["address"][-1] = 9
+    events["content"][-1] = identify_bytes(SPEC.layout, 9, b"x" * SPEC.layout.block_size)
+    host.dispatcher.repeat_mixed_reads(events, now)
+    assert host.start_calls(now) == [(9, False)]
 
 
 @pytest.mark.parametrize("mode", ["idle", "reads"])

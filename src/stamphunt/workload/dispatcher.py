@@ -1,5 +1,6 @@
 """Keeps the plans of a host's clients filled, and revises requests shortly before they are due."""
 
+import itertools
 import random
 from dataclasses import dataclass
 
@@ -7,7 +8,7 @@ import numpy as np
 
 from stamphunt.clock.machine import read_raw_time
 from stamphunt.model.arrays import BoolArray, Int64Array
-from stamphunt.model.content import Defect, get_defect, make_stamp, split_stamp
+from stamphunt.model.content import Defect, get_defect, is_piece, make_stamp, split_stamp
 from stamphunt.model.layout import split_address
 from stamphunt.model.load_override import LoadOverride
 from stamphunt.model.run import RunSpec
@@ -197,11 +198,17 @@ class Dispatcher:
             self._spools.add_requests(planned, is_ordered=False)
 
     def repeat_mixed_reads(self, events: EventArray, now: int) -> None:
-        """Under `regular`, a running write excuses mixed bytes, but not for the next read."""
+        """Under `regular`, a running write excuses mixed bytes, but not for the next read.
+
+        A piece is no reason: a legal one can have a negative content ID, and so would those of the
+        repetition. A mix in a piece of MIN_IDENTIFYING_SIZE also shows in its request's result.
+        """
         if not (self._is_regular and self._load.rate_multiplier):
             return
         counts = self._read_counts
-        for event in events.compress(events["content"] < 0)[:_MAX_REPEATED_READS]:
+        invalid = events.compress(events["content"] < 0)
+        blocks = (event for event in invalid if not is_piece(int(event["content"])))
+        for event in itertools.islice(blocks, _MAX_REPEATED_READS):
             key = int(event["address"]), int(event["content"])
             counts[key] = counts.pop(key, 0) + 1
             if counts[key] <= _MAX_READ_REPEATS and get_defect(key[1]) <= Defect.CORRUPT:
