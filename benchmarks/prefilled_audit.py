@@ -8,11 +8,16 @@
 During the heal window, each of the first three servers changes one byte of a replica. After the
 verdict, each server prints the time of a plain direct read of its replicas. Compare
 `replica_seconds` with the largest of those.
+
+`DIRECTORY 0 --incremental SECONDS` needs no cluster. It runs a load of that length on this machine,
+with kills, a full disk and an early wipe, and prints the share of the stored bytes that the
+operating system has counted as read after the load, and the clients' latency during the scan.
 """
 
 import argparse
 import json
 import os
+import statistics
 import subprocess
 import threading
 import time
@@ -21,6 +26,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
 
+import psutil
+
 from benchmarks.separate_machines import COMMAND, start_machine
 from benchmarks.support.scenarios import read_json_lines, run_scenario
 from stamphunt.targets.directory import DirectoryReplicaFile
@@ -28,6 +35,7 @@ from stamphunt.targets.protocol import allocate_buffer
 
 MIB = 1 << 20
 FILE_COUNT = 16
+INCREMENTAL_FILE_COUNT = 64
 COPY_COUNT = 3
 PLANTED_COUNT = 3
 PLANTED_OFFSET = 1234  # in its block
@@ -104,6 +112,84 @@ def measure_audit(cluster, options):
         raise SystemExit("the audit is incomplete, or its findings are not the planted bytes")
 
 
+def create_incremental_settings(options):
+    seconds, gib = options.incremental, options.gib_per_server
+    faults = [("wipe_disk", 0.02), ("fill_disk", 0.3), ("kill", 0.65), ("kill", 0.85)]
+    return {
+        "duration": seconds,
+        "disk_faults": "emulated",
+        "target": {"server_count": COPY_COUNT},
+        "contract": {"heal_window": 10},
+        "audit": {"mode": "incremental"},
+        "workload": {
+            "client_count": 4,
+            "file_count": INCREMENTAL_FILE_COUNT,
+            "file_size": f"{int(gib * 1024 / INCREMENTAL_FILE_COUNT)}MiB",
+            "prefill_fraction": 1,
+            "block_writes_per_second": 500,
+        },
+        "faults": [
+            {"role": "server", "action": action, "at": share * seconds, "duration": 2}
+            | {"nodes": [index % COPY_COUNT], "heal_window": 0.25 * seconds if not index else 10}
+            for index, (action, share) in enumerate(faults)
+        ],
+    }
+
+
+def count_late_reads(run, directory):
+    """Return the bytes that the run's processes have read after the load: from disk, and at all."""
+    before, latest = {}, {}
+    while not run.done():
+        counters = {}
+        for process in psutil.Process().children(recursive=True):
+            with suppress(psutil.Error):
+                io = process.io_counters()
+                counters[process.pid] = io.read_bytes, io.read_chars
+        with suppress(FileNotFoundError):
+            phase = json.loads((directory / "status.json").read_text())["phase"]
+            if phase in ("starting", "prefill", "load"):
+                before = counters
+            # A parent gets the counts of the processes that it has reaped.
+            elif not (directory / "verdict.json").exists():
+                latest = counters
+        time.sleep(0.1)
+    return [
+        sum(item[i] for item in latest.values()) - sum(item[i] for item in before.values())
+        for i in (0, 1)
+    ]
+
+
+def measure_incremental_audit(options):
+    directory, settings = options.directory, create_incremental_settings(options)
+    with ThreadPoolExecutor(1) as executor:
+        run = executor.submit(run_scenario, settings, directory)
+        (disk_bytes, call_bytes), verdict = count_late_reads(run, directory), run.result()
+    counts, begins = verdict["counts"], verdict["phase_begin_seconds"]
+    stored_bytes = counts["blocks_prefilled"] * 4096 * COPY_COUNT
+    scan_begin = verdict["seconds"] - verdict["oldest_verification_seconds"]
+    latencies = [], []  # before and during the scan, outside faults and their heal windows
+    for sample in read_json_lines(directory / "samples.jsonl"):
+        seconds = sample["seconds"]
+        if begins["load"] < seconds < begins["drain"] and not any(
+            item["begin_seconds"] < seconds < item["end_seconds"] + item["heal_window_seconds"]
+            for item in verdict["faults"]
+            if item["planned"]
+        ):
+            latencies[seconds > scan_begin].append(sample["write_latency_p99_ms"])
+    figures = {
+        "verdict": [verdict["verdict"], verdict["audit_basis"], *verdict["reasons"][:3]],
+        "replica_gib": round(stored_bytes / (1 << 30), 1),
+        "late_share_by_verdict": round(counts["replica_bytes_read_after_load"] / stored_bytes, 4),
+        "late_share_from_disk": round(disk_bytes / stored_bytes, 4),
+        "late_share_of_read_calls": round(call_bytes / stored_bytes, 4),
+        "median_p99_ms_before_and_during": [round(statistics.median(x), 2) for x in latencies],
+        "seconds_to_verdict": verdict["timings"]["time_to_verdict_seconds"],
+    }
+    print(json.dumps(figures), flush=True)
+    if (verdict["verdict"], verdict["audit_basis"]) != ("pass", "incremental"):
+        raise SystemExit("the run has not passed on an incremental audit")
+
+
 def wait_for_phase(options, phase):
     command = [*COMMAND, "status", options.directory / "cluster.toml", "--json"]
     while True:
@@ -170,7 +256,11 @@ def main():
         help="seconds into the final audit",
     )
     parser.add_argument("--output-directory", type=Path, default="prefilled-audit")
+    parser.add_argument("--incremental", type=float, metavar="SECONDS")
     options = parser.parse_args()
+    if options.incremental:
+        measure_incremental_audit(options)
+        return
     cluster = tomllib.loads((options.directory / "cluster.toml").read_text())
     if options.index == 0:
         measure_audit(cluster, options)

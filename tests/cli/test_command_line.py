@@ -141,6 +141,10 @@ def test_printed_scenario_is_valid(tmp_path, name):
 def test_full_scale_has_the_stated_size():
     workload = resolve_scenario("full-scale").workload
     assert workload.file_count * workload.file_size == 2 << 50
+    assert workload.file_count * workload.file_size * workload.prefill_fraction > 2e15
+    result = json.loads(run_stamphunt("validate", "full-scale", "--json").stdout)
+    audit = result["estimates"]["audit_on_cluster"]
+    assert audit["scan_seconds"] < 600 < audit["prefill_seconds"] < audit["verification_seconds"]
     assert "5,184,000,000" in run_stamphunt("validate", "full-scale").stdout
 
 

@@ -19,10 +19,12 @@ from stamphunt.audit.scheduler.comparator import Comparator
 from stamphunt.audit.scheduler.environment import AuditEnvironment, Generation
 from stamphunt.audit.scheduler.final import FinalAudit
 from stamphunt.audit.scheduler.progress import BlockCounts
+from stamphunt.audit.scheduler.verified_copies import VerifiedCopies
 from stamphunt.audit.scheduler.worker_pool import WorkerPool
 from stamphunt.audit.scope import Ranges
 from stamphunt.audit.scrub import Scrubber
 from stamphunt.audit.table_digest import track_table_changes
+from stamphunt.audit.verifier import Verifier
 from stamphunt.audit.worker.judges import Judges
 from stamphunt.findings.collector import FindingCollector
 from stamphunt.judge.client import HistoryClient
@@ -31,6 +33,7 @@ from stamphunt.model.heal_times import HealTimes
 from stamphunt.model.obligations import AccountName
 from stamphunt.model.timeline import FaultView
 from stamphunt.model.units import format_size
+from stamphunt.model.verification import VerificationPlan, plan_verification
 from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.tasks import gather_results
 from stamphunt.targets.placement_cache import get_placement_cache
@@ -58,6 +61,9 @@ class AuditProgress(Struct, kw_only=True):
     blocks_read_back: int = 0
     heal_times: HealTimes = HealTimes()
     audited_bytes_by_server: dict[str, int] = {}  # really read, during the load and after it
+    load_byte_count: int = 0  # those of them that were read before the end of the load
+    is_incremental: bool = False  # reads during the load count
+    oldest_verification_seconds: float = 0.0  # the age of the oldest read that counts
     round_count: int = 0  # generations during the load
     checked_write_count: int = 0  # block writes that an observer found on all replicas
     traffic_bytes: int = 0  # to compare replicas; the read-back is not counted
@@ -97,6 +103,10 @@ class Auditor:
         self._investigator = investigator
         self._heals = HealFollower(environment, history)
         self._comparator = Comparator(environment, self._heals)
+        self._copies = VerifiedCopies(environment)
+        self._plan = plan_verification(spec)
+        self._load_byte_count: int | None = 0  # None during the load
+        self.verification_plan: VerificationPlan | None = None  # set by `plan_verification`
         self._recoveries = RecoveryTracker(faults, spec.contract.heal_window)
         self._has_observers = has_observers(spec) and not context.is_verify
         self._generations: deque[Generation] = deque()  # of the last heal window
@@ -122,6 +132,7 @@ class Auditor:
         """Report the heal rule's violations, and release healed servers, until cancelled."""
         cache = self._environment.locator.cache
         coroutines: list[Coroutine[Any, Any, None]] = [self._release_servers(), cache.follow()]
+        coroutines.append(self._copies.checkpoints.run())
         if self._is_durable:
             coroutines.append(track_table_changes(self._environment.context, cache))
         if self._has_observers:
@@ -129,6 +140,24 @@ class Auditor:
             coroutines += [self._heals.run(), scrubber.run(is_loading)]
             coroutines.append(self._take_generations(is_loading))
         await gather_results(coroutines)
+
+    async def plan_verification(self) -> VerificationPlan | None:
+        """Return None unless the audit is incremental. Call it after the preflight check."""
+        if self._plan:
+            await self._copies.load()
+        self.verification_plan = self._plan if self._copies.is_trusted else None
+        return self.verification_plan
+
+    async def verify_files(self, get_load_seconds: Callable[[], float]) -> None:
+        """Carry out `verification_plan`, if there is one. Cancel it at the end of the load."""
+        environment, self._load_byte_count = self._environment, None
+        try:
+            if plan := self.verification_plan:
+                services = self._copies, self._comparator, self._heals
+                await Verifier(environment, *services, plan, get_load_seconds).run()
+            await asyncio.Event().wait()
+        finally:
+            self._load_byte_count = sum(environment.workers.statistics.read_bytes.values())
 
     async def flush_violations(self) -> None:
         if self._has_observers:
@@ -205,6 +234,10 @@ class Auditor:
             round_count=self._generation_count,
             traffic_bytes=statistics.traffic.byte_count,
         )
+        byte_count = sum(progress.audited_bytes_by_server.values())
+        is_loading = self._load_byte_count is None
+        progress.load_byte_count = byte_count if is_loading else self._load_byte_count or 0
+        self._add_basis(progress)
         if self._final is not None:
             self._add_final_progress(progress, self._final)
         for audit, prefix in (
@@ -240,7 +273,7 @@ class Auditor:
         previous: FinalAudit | None = None,
         checkpoint_name: str = "",
     ) -> FinalAudit:
-        services = self._comparator, self._heals
+        services = self._comparator, self._heals, self._copies
         return FinalAudit(
             self._environment, *services, is_durable, ranges, previous, checkpoint_name
         )
@@ -299,6 +332,13 @@ class Auditor:
         progress.replica_blocks_verified = counts.replicas_read
         progress.replica_blocks_holes = counts.replicas_skipped
         progress.replica_blocks_pending = pending_count * self._spec.contract.replica_count
+
+    def _add_basis(self, progress: AuditProgress) -> None:
+        first_seconds = self._copies.get_first_load_time()
+        progress.is_incremental = first_seconds < math.inf
+        if self._final:
+            first_seconds = min(first_seconds, self._final.first_read_seconds)
+        progress.oldest_verification_seconds = max(self._faults.get_time() - first_seconds, 0.0)
 
     def _add_final_progress(self, progress: AuditProgress, final: FinalAudit) -> None:
         counts, resumed, layout = final.count_blocks(), final.resumed_counts, self._spec.layout

@@ -129,6 +129,14 @@ class WrittenRequest(Struct, array_like=True):
     scope: Scope
     limit: int
     include_addresses: bool
+    extent_stride: int = 0  # if not 0, only blocks of `Geometry.select_extent_firsts` are found
+
+
+class ChangedRequest(Struct, array_like=True):
+    shard: int
+    min_position: int
+    scope: Scope
+    positions: Int64Array  # for each of `scope.ranges`: earlier changes do not count
 
 
 class WrittenBlocks(Struct, array_like=True):
@@ -186,6 +194,9 @@ READ_CACHED: Method[CachedReadRequest, CachedContents] = Method(
 # Served by judges.
 FIND_WRITTEN: Method[WrittenRequest, WrittenBlocks] = Method(
     "audit.find_written", WrittenRequest, WrittenBlocks
+)
+FIND_CHANGED: Method[ChangedRequest, WrittenBlocks] = Method(
+    "audit.find_changed", ChangedRequest, WrittenBlocks
 )
 BUILD_EXPECTED_TREE: Method[ExpectedRequest, ExpectedTree] = Method(
     "audit.build_expected_tree", ExpectedRequest, ExpectedTree

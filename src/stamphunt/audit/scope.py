@@ -108,6 +108,13 @@ class Geometry(ExtentGeometry):
     def create_extent_group(self, extents: Int64Array) -> "ExtentGroup":
         return ExtentGroup(*self, extents)
 
+    def select_extent_firsts(self, addresses: Int64Array, stride: int = 1) -> BoolArray:
+        """Mark the first of the ascending `addresses` in every `stride`-th contiguous extent."""
+        extents = compute_extent(addresses, self.extent_blocks, self.extents_per_file)
+        is_sampled = extents // self.period % stride == extents % self.period % stride
+        mask: BoolArray = is_sampled & (np.diff(extents, prepend=-1) != 0)
+        return mask
+
 
 class ExtentGroup(Struct, array_like=True, eq=False):
     """The extents with `numbers`, which ascend and are not empty. See `Geometry`."""
@@ -161,7 +168,7 @@ class ExtentGroup(Struct, array_like=True, eq=False):
         counts: Int64Array = whole * self.extent_blocks - head - tail
         return counts
 
-    def skip_blocks(self, addresses: Int64Array, count: int) -> Int64Array:
+    def skip_blocks(self, addresses: Int64Array, count: int | Int64Array) -> Int64Array:
         """Return the block in these extents that has `count` of them before it, from each address.
 
         It must be in the same file.

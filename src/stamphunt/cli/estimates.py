@@ -13,11 +13,17 @@ from stamphunt.filestore.options import parse_options
 from stamphunt.filestore.storage import compute_segment_bytes
 from stamphunt.filestore.tree.file_tree import RESERVED_SPACE_BYTES
 from stamphunt.model.fault_settings import count_scheduled_faults
+from stamphunt.model.layout import Layout
 from stamphunt.model.records import RECORD_SIZE
 from stamphunt.model.roles import ROLES, Role
 from stamphunt.model.run import RunSpec
 from stamphunt.model.scenario import MIB, Contract, Phase, Scenario
 from stamphunt.model.units import format_duration, format_size
+from stamphunt.model.verification import (
+    UNTHROTTLED_BLOCK_WRITES_PER_SECOND,
+    estimate_scan_bytes,
+    plan_for_disks,
+)
 from stamphunt.runtime.run_directory import RESERVE_BYTES
 from stamphunt.targets.reference import ReferenceTarget
 from stamphunt.targets.registry import load_adapter
@@ -37,10 +43,16 @@ _CLOSING_SECONDS = 3.0
 _CREATION_SECONDS_PER_COPY = 0.001  # of a file: creating it, and its first synced write
 _AUDIT_SECONDS_PER_COPY = 0.001  # two passes, the read-back and the closing probes
 _SCRIPT_AUDIT_SECONDS = 6.0
-_DISK_BYTES_PER_SECOND = 200 * MIB
-_UNTHROTTLED_BLOCK_WRITES_PER_SECOND = 20_000
 _STORE_BYTES_PER_FILE_STEP = 2000
 _HISTORY_BYTES_PER_FILE_STEP = 100
+
+
+class AuditEstimates(Struct, kw_only=True):
+    """For some number of disks, and a store whose change tokens work."""
+
+    prefill_seconds: float
+    verification_seconds: float  # the last part of the load; 0 unless the audit is incremental
+    scan_seconds: float  # after the heal window
 
 
 class Estimates(Struct, kw_only=True):
@@ -58,6 +70,9 @@ class Estimates(Struct, kw_only=True):
     heal_window_seconds: float
     seconds_on_one_machine: float
     seconds_on_cluster: float
+    disk_bytes_per_second: int
+    audit_on_one_machine: AuditEstimates
+    audit_on_cluster: AuditEstimates
 
 
 class MachineEstimates(Struct, kw_only=True):
@@ -90,11 +105,9 @@ def compute_estimates(scenario: Scenario, server_count: int, contract: Contract)
     store_bytes = prefill_bytes + new_blocks * layout.block_size * contract.replica_count
     file_steps = workload.files.steps_per_second * scenario.duration if workload.files else 0
     store_bytes += file_steps * _STORE_BYTES_PER_FILE_STEP * contract.replica_count
-    # The prefill writes, the final audit reads every replica, and the read-back reads one.
-    disk_bytes = prefill_bytes + store_bytes * (1 + 1 / contract.replica_count)
-    copy_count = (layout.file_count + 1) * contract.replica_count
-    disk_seconds = disk_bytes / _DISK_BYTES_PER_SECOND
-    disk_seconds += copy_count * (_CREATION_SECONDS_PER_COPY + _AUDIT_SECONDS_PER_COPY)
+    local_audit, cluster_audit = (
+        _estimate_audit(scenario, layout, contract, count) for count in (1, max(server_count, 1))
+    )
     if issubclass(adapter, ReferenceTarget):
         store_bytes += server_count * _estimate_server_overhead(scenario)
     heal_window = max([contract.heal_window, *(item.heal_window or 0 for item in scenario.faults)])
@@ -118,8 +131,37 @@ def compute_estimates(scenario: Scenario, server_count: int, contract: Contract)
         includes_store_logs=issubclass(adapter, ReferenceTarget),
         load_seconds=scenario.duration,
         heal_window_seconds=heal_window,
-        seconds_on_one_machine=round(fixed_seconds + disk_seconds),
-        seconds_on_cluster=round(fixed_seconds + disk_seconds / server_count),
+        seconds_on_one_machine=round(
+            fixed_seconds + local_audit.prefill_seconds + local_audit.scan_seconds
+        ),
+        seconds_on_cluster=round(
+            fixed_seconds + cluster_audit.prefill_seconds + cluster_audit.scan_seconds
+        ),
+        disk_bytes_per_second=scenario.audit.scan_rate,
+        audit_on_one_machine=local_audit,
+        audit_on_cluster=cluster_audit,
+    )
+
+
+def _estimate_audit(
+    scenario: Scenario, layout: Layout, contract: Contract, disk_count: int
+) -> AuditEstimates:
+    rate, replica_count = scenario.audit.scan_rate * disk_count, contract.replica_count
+    copies_per_disk = (layout.file_count + 1) * replica_count / disk_count
+    prefill_bytes = layout.file_count * layout.prefill_blocks * layout.block_size * replica_count
+    scan_bytes = estimate_scan_bytes(scenario, layout, contract)
+    # The closing probes change the tokens of the writable files, which are then compared again.
+    late_bytes = scan_bytes * (2 * replica_count + 1) / (replica_count + 1)
+    verification_seconds = 0.0
+    if plan := plan_for_disks(scenario, layout, contract, disk_count):
+        verification_seconds = scenario.duration - plan.begin_seconds
+        share = plan.file_count / layout.file_count
+        backlog_bytes = max(share * scan_bytes - rate * verification_seconds, 0)
+        late_bytes = (1 - share) * late_bytes + backlog_bytes
+    return AuditEstimates(
+        prefill_seconds=round(prefill_bytes / rate + copies_per_disk * _CREATION_SECONDS_PER_COPY),
+        verification_seconds=round(verification_seconds),
+        scan_seconds=round(late_bytes / rate + copies_per_disk * _AUDIT_SECONDS_PER_COPY),
     )
 
 
@@ -190,7 +232,7 @@ def _estimate_load(scenario: Scenario) -> tuple[float, float]:
     seconds = sum(
         (end - phase.at) * phase.rate_multiplier for phase, end in zip(phases, ends, strict=True)
     )
-    blocks = seconds * (workload.block_writes_per_second or _UNTHROTTLED_BLOCK_WRITES_PER_SECOND)
+    blocks = seconds * (workload.block_writes_per_second or UNTHROTTLED_BLOCK_WRITES_PER_SECOND)
     requests = blocks / (sum(workload.write_blocks) / 2)
     records_per_read = 1 + sum(workload.read_blocks) / 2  # at most one result per block
     if workload.read_fraction == 1:
@@ -200,7 +242,20 @@ def _estimate_load(scenario: Scenario) -> tuple[float, float]:
 
 
 def describe_estimates(estimates: Estimates) -> list[str]:
-    assumption = f", if the store takes {_UNTHROTTLED_BLOCK_WRITES_PER_SECOND:,}/s"
+    assumption = f", if the store takes {UNTHROTTLED_BLOCK_WRITES_PER_SECOND:,}/s"
+    local, cluster = estimates.audit_on_one_machine, estimates.audit_on_cluster
+
+    def describe_times(local_seconds: float, cluster_seconds: float) -> str:
+        return (
+            f"{format_duration(local_seconds)} on one machine, "
+            f"{format_duration(cluster_seconds)} with one disk per server"
+        )
+
+    verification = "after the load"
+    if local.verification_seconds or cluster.verification_seconds:
+        times = describe_times(local.verification_seconds, cluster.verification_seconds)
+        verification = f"in the last part of the load: {times}"
+    heal_window = estimates.heal_window_seconds
     rows = {
         "Block writes": f"{estimates.block_write_count:,}"
         + (assumption if estimates.is_unthrottled else ""),
@@ -210,11 +265,14 @@ def describe_estimates(estimates: Estimates) -> list[str]:
         "History disk": f"{format_size(estimates.history_disk_bytes)} before compression",
         "Store disk": f"{format_size(estimates.store_disk_bytes)} of replica files"
         + (" and logs" if estimates.includes_store_logs else ", without the store's own logs"),
-        "Time": f"{format_duration(estimates.seconds_on_one_machine)} on one machine, "
-        f"{format_duration(estimates.seconds_on_cluster)} with one disk per server",
+        "Prefill": describe_times(local.prefill_seconds, cluster.prefill_seconds),
+        "Verification": verification,
+        "Verdict": "after the load: "
+        + describe_times(heal_window + local.scan_seconds, heal_window + cluster.scan_seconds),
+        "Time": describe_times(estimates.seconds_on_one_machine, estimates.seconds_on_cluster),
         "": f"(load {format_duration(estimates.load_seconds)}, heal window "
         f"{format_duration(estimates.heal_window_seconds)}, prefill and audit at "
-        f"{format_size(_DISK_BYTES_PER_SECOND)}/s per disk)",
+        f"{format_size(estimates.disk_bytes_per_second)}/s per disk)",
     }
     return ["Estimates, over all machines:", *(f"  {key:<14}{text}" for key, text in rows.items())]
 

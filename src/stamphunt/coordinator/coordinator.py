@@ -129,7 +129,7 @@ class Coordinator:
         self._runner = StepRunner(
             components, machine, evidence, self._publisher, is_store_settled, self._session
         )
-        self._updater.accept_requests(machine, components.monitor)
+        self._updater.accept_requests(machine, components.monitor, self._runner.has_read_only_files)
         self._is_loaded.set()
 
     async def _run_step(self, step: Step, group: asyncio.TaskGroup) -> None:

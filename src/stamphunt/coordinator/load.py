@@ -66,6 +66,8 @@ class LoadDriver:
             if self._finish_request.is_present() or must_stop(components):
                 break
             is_lagging = components.watchdog.get_lag_seconds() > scenario.checker.max_judge_lag
+            if plan := components.auditor.verification_plan:
+                self._controller.set_first_file(plan.count_read_only_files(elapsed))
             self._controller.set_load(elapsed, is_lagging)
             await asyncio.sleep(_TICK_SECONDS)
             if is_lagging:

@@ -36,12 +36,22 @@ _MAX_PROBE_DISTANCE = 4096  # in blocks, from a damaged block to the one that is
 _NEIGHBOR_BYTES = 128 << 10  # on each side of a written block
 
 
-def select_set_addresses(layout: Layout, placement: Placement) -> dict[tuple[int, ...], int]:
-    """Return one block of each replica set that holds a part of the data files."""
+def select_set_addresses(
+    layout: Layout, placement: Placement, first_file: int = 0
+) -> dict[tuple[int, ...], int]:
+    """Return one block of each replica set that holds a part of the data files.
+
+    It is in a file from `first_file` on, if the set has one.
+    """
     extents_per_file = placement.units_per_file
-    table = placement.table[: layout.file_count * extents_per_file]
+    extent_count = layout.file_count * extents_per_file
+    extents = np.arange(min(len(placement.table), extent_count))
+    if first_file and placement.is_exact:
+        preferred = extents + first_file * extents_per_file
+        extents = np.append(preferred[preferred < extent_count], extents)
+    table = placement.table[extents % len(placement.table)]
     addresses: dict[tuple[int, ...], int] = {}
-    for extent in np.sort(np.unique(table, return_index=True)[1]).tolist():
+    for extent in extents[np.sort(np.unique(table, return_index=True)[1])].tolist():
         file_index, extent_index = divmod(extent, extents_per_file)
         address = make_address(file_index, extent_index * placement.unit_blocks)
         if servers := tuple(sorted(set(placement.get_servers(address)))):
@@ -105,12 +115,18 @@ class ClosingProbes:
         placement: Placement,
         failed_addresses: Collection[int],
         select_damaged: Callable[[Int64Array], BoolArray] | None = None,
+        first_file: int = 0,
     ) -> ProbeEvidence:
-        """Retry failed calls until cancelled. No block that `select_damaged` marks is written."""
+        """Retry failed calls until cancelled. No block that `select_damaged` marks is written.
+
+        The files before `first_file` are avoided, because a write makes their copies unverified.
+        """
         layout, clients = self._spec.layout, self._clients
         self._lost_hosts |= list_abandoned_hosts(self._faults)
-        set_addresses = select_set_addresses(layout, placement)
-        file_indexes = range(0, layout.file_count, -(-layout.file_count // _MAX_PROBED_FILE_COUNT))
+        set_addresses = select_set_addresses(layout, placement, first_file)
+        files = range(first_file, layout.file_count)
+        file_indexes = files[:: -(-len(files) // _MAX_PROBED_FILE_COUNT)]
+        failed_addresses = [item for item in failed_addresses if split_address(item)[0] in files]
         subjects = {
             address: f"the replica set [{', '.join(map(self._get_server_name, servers))}]"
             for servers, address in set_addresses.items()
@@ -118,8 +134,8 @@ class ClosingProbes:
         for address in [*failed_addresses, *(make_address(index, 0) for index in file_indexes)]:
             subjects.setdefault(address, self._describe_block(address))
         route_addresses = [
-            make_address(file_index, ~block % layout.file_blocks)
-            for block, file_index in (divmod(client, layout.file_count) for client in clients)
+            make_address(files[index], ~block % layout.file_blocks)
+            for block, index in (divmod(client, len(files)) for client in clients)
         ]
         targets = {
             address: _find_intact_block(layout, placement, address, select_damaged)

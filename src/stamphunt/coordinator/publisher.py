@@ -267,6 +267,8 @@ class Publisher:
             verdict=outcome,
             reasons=reasons,
             scenario_updates=evidence.scenario_updates,
+            audit_basis="incremental" if audit.is_incremental else "full",
+            oldest_verification_seconds=round(audit.oldest_verification_seconds, 3),
             counts=compute_counts(shards, audit, heals.met),
             accounting=evidence.sum_accounting(),
             accounting_during_faults=evidence.sum_accounting(during_faults=True),

@@ -59,6 +59,8 @@ def compute_counts(
         counts.replica_blocks_verified = audit.replica_blocks_verified
         counts.replica_blocks_holes = audit.replica_blocks_holes
         counts.replica_blocks_pending = audit.replica_blocks_pending
+        counts.replica_bytes_read = sum(audit.audited_bytes_by_server.values())
+        counts.replica_bytes_read_after_load = counts.replica_bytes_read - audit.load_byte_count
     return counts
 
 

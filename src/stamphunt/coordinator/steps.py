@@ -125,7 +125,9 @@ class StepRunner:
                 async with run_in_background(components.monitor.watch_startup()):
                     await self._load.wait_for_clients()
             case Step.LOAD:
-                async with run_in_background(self._inject_faults("load")):
+                components.injector.set_verification(await components.auditor.plan_verification())
+                verification = components.auditor.verify_files(self._get_load_seconds)
+                async with run_in_background(self._inject_faults("load"), verification):
                     await self._load.apply_load()
             case Step.END_LOAD_FAULTS | Step.END_AUDIT_FAULTS:
                 await components.injector.wait_until_idle()
@@ -274,6 +276,14 @@ class StepRunner:
         await self._unfenced_writes.record_killed_call()
         await self._update_killed_call_deadline()
 
+    def has_read_only_files(self) -> bool:
+        plan = self._components.auditor.verification_plan
+        return bool(plan and plan.count_read_only_files(self._get_load_seconds()))
+
+    def _get_load_seconds(self) -> float:
+        now = self._components.timeline.get_time()
+        return self._machine.state.get_seconds_between("load", "drain", now)
+
     async def _inject_faults(self, phase: RunPhase) -> None:
         state, timeline = self._machine.state, self._components.timeline
         if self._machine.job == "run":
@@ -315,7 +325,9 @@ class StepRunner:
             ledger = components.collector.ledger
             is_kept = ledger.count > ledger.waived_count and not self._context.spec.probe_on_fail
             select_damaged = ledger.select_damaged if is_kept else None
-            probes = await self._probes.run(placement, addresses, select_damaged)
+            plan = await components.auditor.plan_verification()
+            first_file = plan.count_read_only_files(self._get_load_seconds()) if plan else 0
+            probes = await self._probes.run(placement, addresses, select_damaged, first_file)
             self._evidence.record_probes(probes)
             await self._closing.record_probes(probes)
 

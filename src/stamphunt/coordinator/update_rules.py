@@ -38,6 +38,7 @@ class RunProgress(NamedTuple):
     load_seconds: float
     has_load_ended: bool
     begun_counts: Mapping[int, int]  # of occurrences, by table index
+    has_read_only_files: bool = False
 
 
 def plan_update(
@@ -63,6 +64,10 @@ def plan_update(
         values["block_writes_per_second"] = rate
         changes.append((_RATE_KEY, f"{_RATE_KEY} from {old_rate:g} to {rate:g}"))
     if scenario.duration != previous.duration:
+        if progress.has_read_only_files and not progress.has_load_ended:
+            raise ConfigurationError(
+                "duration cannot change once the incremental audit has made a file read-only"
+            )
         values["duration"] = max(scenario.duration, progress.load_seconds)
         old, new = format_duration(previous.duration), format_duration(values["duration"])
         changes.append(("duration", f"duration from {old} to {new}"))

@@ -8,6 +8,7 @@ import asyncio
 import logging
 import os
 import time
+from collections.abc import Callable
 from typing import NoReturn
 
 from stamphunt.agent.protocol import UPDATE_SCENARIO, UpdateRequest
@@ -48,7 +49,13 @@ class ScenarioUpdater:
         self.updates = await self._stored.load_value()
         self._context.spec = apply_updates(self._first_spec, self.updates)
 
-    def accept_requests(self, machine: PhaseMachine, monitor: MachineMonitor) -> None:
+    def accept_requests(
+        self,
+        machine: PhaseMachine,
+        monitor: MachineMonitor,
+        has_read_only_files: Callable[[], bool],
+    ) -> None:
+        self._has_read_only_files = has_read_only_files
         self._machine, self._monitor = machine, monitor
         self._is_accepting.set()
 
@@ -82,6 +89,7 @@ class ScenarioUpdater:
             load_seconds=machine.state.get_seconds_between("load", "drain", now),
             has_load_ended="drain" in machine.state.phase_begin_seconds,
             begun_counts=count_begun_occurrences(self._timeline.get_events()),
+            has_read_only_files=self._has_read_only_files(),
         )
         record = ScenarioUpdate(
             id=request.request_id,

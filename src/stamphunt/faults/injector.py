@@ -21,6 +21,7 @@ from stamphunt.model.fault_coverage import FaultCoverage
 from stamphunt.model.fault_event import count_begun_occurrences, is_generated
 from stamphunt.model.load_override import LoadOverride
 from stamphunt.model.obligations import HealsByAction
+from stamphunt.model.verification import VerificationPlan
 from stamphunt.runtime.context import NodeContext
 from stamphunt.targets.protocol import Target
 from stamphunt.targets.registry import load_adapter
@@ -85,6 +86,10 @@ class FaultInjector:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(timeout and max(timeout, _MIN_WAIT_SECONDS)):
                         await self._follower.wait_for_change()
+
+    def set_verification(self, plan: VerificationPlan | None) -> None:
+        """The generator then ends the faults early that would make verified copies unverified."""
+        self._watch.verification = plan
 
     def needs_longer_load(self) -> bool:
         """Return whether an outage has postponed listed faults beyond the scenario's duration."""

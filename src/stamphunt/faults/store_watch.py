@@ -15,6 +15,7 @@ from stamphunt.model.obligations import HealsByAction
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.roles import Role
 from stamphunt.model.sides import STORE_ROLES
+from stamphunt.model.verification import VerificationPlan
 from stamphunt.runtime.context import NodeContext
 from stamphunt.targets.placement_cache import get_placement_cache
 from stamphunt.transport.method import RpcError
@@ -50,6 +51,7 @@ class StoreWatch:
         self._recent_writes: dict[int, list[int]] = {}
         self.capabilities: dict[Role, dict[int, ServerCapabilities]] = {r: {} for r in STORE_ROLES}
         self.requests = SourceRequests()
+        self.verification: VerificationPlan | None = None
 
     def get_state(self, phase_seconds: float) -> StoreState:
         now_seconds, placements = self._timeline.get_time(), self._placements
@@ -67,6 +69,7 @@ class StoreWatch:
             statuses=self._statuses,
             recent_writes=self._recent_writes,
             heals=self._get_heals(),
+            verification=self.verification,
         )
 
     async def load_capabilities(self) -> None:

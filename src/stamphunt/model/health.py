@@ -23,6 +23,7 @@ Indexes = Collection[int] | None
 _LISTED_STALL_COUNT = 1024
 _MAX_CACHED_WINDOWS = 1024
 _MAX_LAST_EVENT_COUNT = 8  # of each node, for `get_last_events`
+_POWER_LOSS_ACTIONS = ("power_loss", "external")  # an external fault may be one
 
 
 class _NodeEvents:
@@ -33,6 +34,7 @@ class _NodeEvents:
         self.last_begin_seconds = -math.inf
         self.last_end_seconds = -math.inf  # infinity during a fault
         self.last_damage_id = ""
+        self.last_power_loss = -math.inf, ""  # the end and the ID of the last one that has ended
         self._damage_end_seconds = -math.inf
         self.damage_deadline = -math.inf  # of the ended destructive faults, without stalls
         self.open_actions: dict[str, str] = {}  # by event ID
@@ -45,6 +47,8 @@ class _NodeEvents:
             self.open_actions[event.id], self.last_end_seconds = event.action, math.inf
             return
         self.open_actions.pop(event.id, None)
+        if event.action in _POWER_LOSS_ACTIONS:
+            self.last_power_loss = max(self.last_power_loss, (event.end_seconds, event.id))
         if event.action in DESTRUCTIVE_ACTIONS:
             if event.end_seconds >= self._damage_end_seconds:
                 self.last_damage_id = event.id
@@ -158,6 +162,7 @@ class ReplicaSetHealth:
         required = set(self._last_damage_ids.values())
         for node in (node for nodes in self._nodes.values() for node in nodes.values()):
             required.update(node.event_ids[-_MAX_LAST_EVENT_COUNT:], [node.last_damage_id])
+            required.update(filter(None, [node.last_power_loss[1]]))
         return required
 
     def remove_events(self, events: Collection[FaultEvent]) -> None:
@@ -311,6 +316,13 @@ class ReplicaSetHealth:
         """Like `get_last_fault_end`, for the faults that may destroy or corrupt its copies."""
         node = self._nodes["server"].get(server)
         return node.last_damage_end_seconds if node else -math.inf
+
+    def get_last_loss_end(self, server: int) -> float:
+        """Like `get_last_damage_end`, with the faults that may drop unsynced data."""
+        if (node := self._nodes["server"].get(server)) is None:
+            return -math.inf
+        is_open = any(action in _POWER_LOSS_ACTIONS for action in node.open_actions.values())
+        return math.inf if is_open else max(node.last_damage_end_seconds, node.last_power_loss[0])
 
     def get_damage_deadline(self, server: int) -> float:
         """Return when the heal windows of those faults end, without stalls or later faults."""

@@ -58,6 +58,8 @@ class ContractSettings(Section, frozen=True, kw_only=True):
 
 
 class AuditSettings(Section, frozen=True, kw_only=True):
+    mode: Literal["auto", "incremental", "full"] = "auto"
+    scan_rate: Size = 200 * MIB  # bytes per second that one server's disks can give to the audit
     interval: Duration = 2.0  # between batches of the scrub; 0 disables it, and the rechecks
     scrub_rate: Size = 4 * MIB  # bytes per second and server, during the load
     final_timeout: Duration | None = None  # without progress; None derives it from heal_window

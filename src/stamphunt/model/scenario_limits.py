@@ -50,6 +50,7 @@ def validate_scenario(scenario: Scenario, server_count: int | None = None) -> No
         ("audit.final_timeout", scenario.audit.final_timeout),
     ):
         check_range(key, seconds, 0, MAX_SECONDS, " s")
+    check_range("audit.scan_rate", scenario.audit.scan_rate, 1, math.inf)
     check_range("contract.replica_count", scenario.contract.replica_count, 1, 16)
     validate_waivers(scenario.waivers)
 

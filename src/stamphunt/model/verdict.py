@@ -37,6 +37,8 @@ class Counts(Struct, kw_only=True):
     replica_blocks_verified: int = 0  # really read
     replica_blocks_holes: int = 0
     replica_blocks_pending: int = 0
+    replica_bytes_read: int = 0  # by the scanners, since the coordinator's last start
+    replica_bytes_read_after_load: int = 0  # a part of those
     operations_without_outcome: int = 0  # lost with their client host
     file_steps_acknowledged: int = 0
     file_steps_failed: int = 0  # refused, answered with an error, or timed out
@@ -102,6 +104,9 @@ class Verdict(Struct, kw_only=True):
     waivers: list[Waiver] = []
     scenario_updates: list[ScenarioUpdate] = []  # `scenario` and `waivers` include them
     heal_window_seconds: float
+    # "incremental" if copies that were read during the load count, because they have not changed.
+    audit_basis: Literal["full", "incremental"] = "full"
+    oldest_verification_seconds: float = 0.0  # the age of the oldest read that counts
     counts: Counts = field(default_factory=Counts)
     accounting: Accounting = field(default_factory=Accounting)  # zero until the last is judged
     accounting_during_faults: Accounting = field(default_factory=Accounting)

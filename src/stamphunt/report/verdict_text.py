@@ -195,6 +195,10 @@ def describe_verdict(verdict: Verdict) -> list[str]:
         "Replica blocks": f"{counts.replica_blocks_verified:,} verified, "
         f"{counts.replica_blocks_holes:,} in holes, "
         f"{counts.replica_blocks_pending:,} pending",
+        "Audit": "incremental: copies with an unchanged token were read up to "
+        f"{format_duration(round(verdict.oldest_verification_seconds))} before the verdict"
+        if verdict.audit_basis == "incremental"
+        else "",
         "Scripted files": f"{counts.file_steps_acknowledged:,} steps acknowledged, "
         f"{counts.file_steps_failed:,} failed; {counts.file_observations_judged:,} observations "
         f"judged; {counts.file_scripts_audited:,} scripts audited",

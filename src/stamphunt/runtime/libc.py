@@ -7,10 +7,14 @@ do with `os.pidfd_open` and `os.copy_file_range`.
 import ctypes
 import errno
 import os
+import struct
 from ctypes import byref, c_int64, c_long, c_size_t
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _SYS_PIDFD_OPEN = 434  # on x86-64 and arm64; glibc has a wrapper only since 2.36
+_AT_EMPTY_PATH = 0x1000
+_STATX_BTIME = 0x800
+_STATX = struct.Struct("I76xqI164x")  # `stx_mask`, and the two fields of `stx_btime`
 
 
 def call_libc(name: str, *arguments: object) -> int:
@@ -35,3 +39,14 @@ def copy_file_range(source: int, source_offset: int, target: int, offset: int, l
     return call_libc(
         "copy_file_range", source, source_position, target, position, c_size_t(length), 0
     )
+
+
+def read_birth_time(descriptor: int) -> int:
+    """Return when the inode was created, in Unix nanoseconds, or 0 if the system does not tell."""
+    buffer = ctypes.create_string_buffer(_STATX.size)
+    try:
+        call_libc("statx", descriptor, b"", _AT_EMPTY_PATH, _STATX_BTIME, buffer)
+    except (AttributeError, OSError):  # an old C library or kernel, or a seccomp filter
+        return 0
+    mask, seconds, nanoseconds = _STATX.unpack(buffer.raw)
+    return int(seconds * 10**9 + nanoseconds) if mask & _STATX_BTIME else 0

@@ -49,9 +49,10 @@ from stamphunt.targets.protocol import (
     Target,
     allocate_buffer,
 )
-from stamphunt.targets.registry import list_store_services
+from stamphunt.targets.registry import list_store_services, load_adapter
 from stamphunt.targets.short_replies import BlockRead
 from stamphunt.targets.threaded import run_in_thread
+from stamphunt.targets.tokens import open_token_proof, serve_tokens
 from stamphunt.targets.wrong_reads import (
     identify_content,
     identify_probe_piece,
@@ -92,8 +93,11 @@ class TargetControl:
             if is_first_run:
                 await call_any(network, self._hosts, protocol.CREATE_FILES, None, timeout, timeout)
             # A store that stamphunt runs has no set-up to get wrong, and its bugs are findings.
-            has_services = list_store_services(self._context.spec.scenario)
-            return [] if has_services else await run_preflight(self._context)
+            if not list_store_services(scenario := self._context.spec.scenario):
+                return await run_preflight(self._context)
+            adapter = load_adapter(scenario.target.adapter)
+            await open_token_proof(self._context).save_value(adapter.writes_change_tokens)
+            return []
         except (ConfigurationError, RpcError) as error:
             with contextlib.suppress(ConfigurationError, RpcError):
                 if is_first_run:
@@ -231,6 +235,7 @@ def serve_replica_probe(context: NodeContext, target: Target) -> None:
             lambda: scan_probe_file(layout, target.open_replica(scan.server_index), scan)
         )
 
+    serve_tokens(context, target)
     _register_handler(context, protocol.INSPECT_COPIES, inspect_copies)
     _register_handler(context, protocol.LIST_EXTENT_INDEXES, list_extent_indexes)
     _register_handler(context, protocol.SCAN_PROBE_FILE, scan_copies)

@@ -3,15 +3,29 @@
 import errno
 import itertools
 import os
+import time
 from collections.abc import Callable
+from functools import cache
 from pathlib import Path
 
 from stamphunt.model.arrays import ByteArray
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.run import RunSpec
 from stamphunt.runtime.disk import read_range
+from stamphunt.runtime.libc import read_birth_time
 from stamphunt.targets.mount_table import is_mount_point
 from stamphunt.targets.protocol import PAGE_SIZE, ReplicaUnavailableError
+
+# A change within the same tick of the file system's clock leaves ctime as it is. The kernel's tick
+# is at most 10 ms, but a file system may store only whole or even seconds.
+_TICK_MARGIN_NS = 30 * 10**6
+_WHOLE_SECONDS_MARGIN_NS = 2 * 10**9 + _TICK_MARGIN_NS
+
+
+@cache
+def _read_boot_id() -> str:
+    """A power loss can drop data whose ctime was already durable."""
+    return Path("/proc/sys/kernel/random/boot_id").read_text()
 
 
 class DirectoryReplicaFile:
@@ -34,6 +48,14 @@ class DirectoryReplicaFile:
     def get_identity(self) -> tuple[int, int]:
         status = os.fstat(self._descriptor)
         return status.st_dev, status.st_ino
+
+    def get_change_token(self) -> bytes | None:
+        now, status = time.time_ns(), os.fstat(self._descriptor)
+        margin = _TICK_MARGIN_NS if status.st_ctime_ns % 10**9 else _WHOLE_SECONDS_MARGIN_NS
+        if status.st_ctime_ns + margin > now:
+            return None
+        inode = _read_boot_id(), status.st_dev, status.st_ino, read_birth_time(self._descriptor)
+        return repr((inode, status.st_size, status.st_ctime_ns)).encode()
 
     def find_data(self, offset: int) -> tuple[int, int] | None:
         try:

@@ -43,6 +43,8 @@ from stamphunt.targets.placement_client import LocatedExtent, PlacementClient
 from stamphunt.targets.protocol import PAGE_SIZE
 from stamphunt.targets.registry import describe_route, load_adapter
 from stamphunt.targets.threaded import run_in_thread
+from stamphunt.targets.token_proof import TokenProof
+from stamphunt.targets.tokens import open_token_proof
 from stamphunt.targets.wrong_reads import is_wrong_at_any_time
 from stamphunt.transport.method import Method, Request, RpcError
 
@@ -109,6 +111,7 @@ async def run_preflight(context: NodeContext) -> list[WrongContent]:
     preflight.overwritten_stamps = {*itertools.chain(*earlier_stamps.values())}
     wrong_contents = await preflight.run_checks()
     await stored.save_value(earlier_stamps | preflight.get_legal_stamps())
+    await open_token_proof(context).save_value(preflight.has_proven_tokens)
     return wrong_contents
 
 
@@ -119,6 +122,7 @@ def open_written_stamps(context: NodeContext) -> StoredValue[dict[int, list[int]
 
 class Preflight:
     def __init__(self, context: NodeContext) -> None:
+        self._context = context
         self._network = context.network
         self._spec = context.spec
         self._layout = context.spec.layout
@@ -134,6 +138,7 @@ class Preflight:
         self._wrong_contents: list[WrongContent] = []
         self._last_stamps: dict[int, list[int]] = {}  # by address
         self.overwritten_stamps: set[int] = set()  # of earlier runs, which cannot land any more
+        self.has_proven_tokens = False
 
     def _is_legal(self, content: int, expected: list[int]) -> bool:
         return is_legal_content(content, expected) and content not in self.overwritten_stamps
@@ -183,6 +188,8 @@ class Preflight:
             await self._check_replicas()
             if issubclass(load_adapter(self._spec.scenario.target.adapter), MountedTarget):
                 await self._check_replica_directories()
+            if not self._wrong_contents:  # or the proof's writes could destroy the evidence
+                self.has_proven_tokens = await self._prove_tokens()
         hosts = range(self._spec.get_node_count("client"))
         await gather_results(self._call_client(host, protocol.CLOSE_PROBES, None) for host in hosts)
         return self._wrong_contents
@@ -312,6 +319,16 @@ class Preflight:
                         f"store, like {description}, and not that server's own copy. List the "
                         "directory on its disk, or set contract.compare_replicas = false"
                     )
+
+    async def _prove_tokens(self) -> bool:
+        """Use a block that the check of the replicas has written."""
+        address = make_address(self._layout.file_count, self._layout.file_blocks - 1)
+        proof = TokenProof(self._context, self.placements.registry)
+
+        async def locate_block() -> LocatedExtent:
+            return (await self.locate_addresses([address]))[address]
+
+        return await proof.run(locate_block, lambda: self._write_probe(0, address))
 
     async def _find_replica_problem(
         self,

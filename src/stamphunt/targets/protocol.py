@@ -137,6 +137,16 @@ class IdentifiedReplicaFile(Protocol):
         """Return (device, inode): equal on one machine only for the same stored file."""
 
 
+class TokenReplicaFile(Protocol):
+    """An optional method of a ReplicaFile. Without it, all replicas are read after the load."""
+
+    def get_change_token(self) -> bytes | None:
+        """Return a value that every later change of this copy alters, or None if none exists yet.
+
+        The store must be unable to set it. That rules out the modification time.
+        """
+
+
 class ReplicaReader(Protocol):
     def open_file(self, path: str) -> ReplicaFile:
         """Open the replica of `path`, which is relative to the store's root.
@@ -179,6 +189,8 @@ class Target(ABC):
     options_type: ClassVar[type[Any]]  # a msgspec Struct for the keys of [target]
     services: ClassVar[Sequence[Service]] = ()
     logs_injections: ClassVar[bool] = False  # whether a run saves `read_injections`
+    # With `services` there is no preflight check, which would prove that writes change the tokens.
+    writes_change_tokens: ClassVar[bool] = False
 
     def __init__(self, context: NodeContext) -> None:
         self.context = context

@@ -46,6 +46,7 @@ class ReferenceTarget(Target):
         Service("gateway", "client", run_gateway),
     )
     logs_injections = True
+    writes_change_tokens = True  # it changes a replica only by system calls
 
     def __init__(self, context: NodeContext) -> None:
         super().__init__(context)

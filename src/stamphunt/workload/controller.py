@@ -92,6 +92,7 @@ class LoadController:
         )
         self._phase: Phase | None = None  # None without load
         self._is_paused = False
+        self._first_file = 0
         self._drain_token = 0
         self._drain_begin_seconds = 0.0
         self._drain_fault_ends: set[float] = set()
@@ -156,6 +157,12 @@ class LoadController:
             self._phase, self._is_paused = phase, is_paused
             if phase is not None:
                 self._drain_token = 0
+            self._refresh_control()
+
+    def set_first_file(self, file_index: int) -> None:
+        """Keep new requests away from the files before `file_index`."""
+        if file_index != self._first_file:
+            self._first_file = file_index
             self._refresh_control()
 
     def set_overrides(self, overrides: list[LoadOverride]) -> None:
@@ -264,10 +271,11 @@ class LoadController:
         phase = self._phase
         load = LoadControl(drain_token=self._drain_token)
         if phase is not None:
+            first, last = phase.files or (0, self._workload.file_count - 1)
             load = LoadControl(
                 is_loading=True,
                 rate_multiplier=0.0 if self._is_paused else phase.rate_multiplier,
-                files=phase.files or (0, self._workload.file_count - 1),
+                files=(max(first, self._first_file), max(last, self._first_file)),
             )
         has_new_holds = self._held.set_addresses(self._list_held_blocks())
         steering, faults = self._policy.compute_steering(), self._policy.compute_fault_state()

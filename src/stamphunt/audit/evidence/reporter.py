@@ -96,6 +96,11 @@ class Reporter:
     def get_finding_count(self) -> int:
         return self._collector.ledger.count
 
+    def list_reported_addresses(self) -> Int64Array:
+        """Return the blocks of the detailed findings, in no order."""
+        findings = self._collector.ledger.findings
+        return np.fromiter((item.address for item in findings), np.int64, len(findings))
+
     def get_audit_stage(self) -> AuditStage:
         return self._collector.audit_stage
 

@@ -13,6 +13,7 @@ import numpy as np
 from stamphunt.audit import protocol
 from stamphunt.audit.expected.address_groups import AddressGroups
 from stamphunt.audit.protocol import (
+    ChangedRequest,
     ExpectedRequest,
     ExpectedTree,
     ShardStates,
@@ -56,6 +57,7 @@ class _ExpectedTreeService:
         network = context.network
         self._trees = serve_trees(network)
         network.register(protocol.FIND_WRITTEN, lambda request, _: self._find_written(request))
+        network.register(protocol.FIND_CHANGED, lambda request, _: self._find_changed(request))
         network.register(protocol.BUILD_EXPECTED_TREE, lambda request, _: self._build_tree(request))
         network.register(protocol.GET_STATES, lambda request, _: self._get_states(request))
 
@@ -65,8 +67,9 @@ class _ExpectedTreeService:
         loop = asyncio.get_running_loop()
         deadline, end = loop.time() + _MAX_SEARCH_SECONDS, ADDRESS_LIMIT
         async for part in self._iterate_addresses(request.shard, position, request.scope):
-            parts.append(part)
-            found_count += len(part)
+            stride, geometry = request.extent_stride, request.scope.extent_group.geometry
+            parts.append(part[geometry.select_extent_firsts(part, stride)] if stride else part)
+            found_count += len(parts[-1])
             if found_count > request.limit:
                 break
             # The caller goes on from `end`, so a long search need not outlast the call's timeout.
@@ -77,6 +80,23 @@ class _ExpectedTreeService:
         end = int(addresses[request.limit]) if len(addresses) > request.limit else end
         count = request.limit if request.include_addresses else 0
         return WrittenBlocks(end, addresses[:count])
+
+    async def _find_changed(self, request: ChangedRequest) -> WrittenBlocks:
+        ranges, parts = request.scope.ranges, [NO_ADDRESSES]
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + _MAX_SEARCH_SECONDS
+        for index, position in enumerate(request.positions.tolist()):
+            start, end = ranges.starts.item(index), ranges.ends.item(index)
+            while start < end:
+                judge = await self._service.get_judge(request.shard, request.min_position)
+                found = judge.scan_addresses(
+                    np.array([start]), np.array([end]), position, _STEP_BLOCKS
+                )
+                parts.append(found[request.scope.extent_group.contains(found)])
+                start = int(found[-1]) + 1 if len(found) == _STEP_BLOCKS else end
+                if loop.time() > deadline:
+                    return WrittenBlocks(start, np.concatenate(parts))
+        return WrittenBlocks(ADDRESS_LIMIT, np.concatenate(parts))
 
     async def _build_tree(self, request: ExpectedRequest) -> ExpectedTree:
         addresses, contents, left_out = [NO_ADDRESSES], [NO_ADDRESSES], [NO_ADDRESSES]

@@ -28,6 +28,7 @@ class FinalPlan(Struct, frozen=True):
     geometry: Geometry
     part_count: int
     generation: Generation
+    uses_tokens: bool = False
 
 
 class PartRecord(Struct, array_like=True):
@@ -58,10 +59,18 @@ class AuditCheckpoints:
         self._unsaved: dict[str, bytes] = {}
 
     async def load_plan(self) -> FinalPlan | None:
+        data = await self.load_entry(self._plan_key)
+        return _PLAN_DECODER.decode(data) if data else None
+
+    async def load_entry(self, key: str) -> bytes:
+        """Return no bytes for an absent `key`."""
         if (metadata := self._metadata) is None:
-            return None
-        entry = await retry_until_available(lambda: metadata.get(self._plan_key))
-        return _PLAN_DECODER.decode(entry.value) if entry else None
+            return b""
+        entry = await retry_until_available(lambda: metadata.get(key))
+        return entry.value if entry else b""
+
+    def save_entry(self, key: str, data: bytes) -> None:
+        self._unsaved[key] = data
 
     async def load_records(self, plan: FinalPlan) -> dict[int, bytes]:
         """Return the encoded records by part index."""

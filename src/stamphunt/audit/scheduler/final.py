@@ -13,6 +13,7 @@ import math
 import secrets
 from collections import Counter
 from collections.abc import Iterator
+from dataclasses import replace
 
 import numpy as np
 from msgspec import structs
@@ -29,6 +30,7 @@ from stamphunt.audit.scheduler.progress import BlockCounts, ProgressDeadline
 from stamphunt.audit.scheduler.routes import RoutePool
 from stamphunt.audit.scheduler.sweep import RETRY_SECONDS, SweepServices
 from stamphunt.audit.scheduler.unreadable import UnreadableBlockCheck
+from stamphunt.audit.scheduler.verified_copies import VerifiedCopies
 from stamphunt.audit.scope import NO_ADDRESSES, Geometry, Ranges, Scope, list_files
 from stamphunt.audit.timeouts import get_failed_run_wait, get_final_timeout
 from stamphunt.targets.extents import EXTENTS_PER_QUERY
@@ -50,6 +52,7 @@ class FinalAudit:
         environment: AuditEnvironment,
         comparator: Comparator,
         heals: HealFollower,
+        copies: VerifiedCopies,
         is_durable: bool,
         probed_ranges: Ranges | None = None,
         previous: "FinalAudit | None" = None,
@@ -65,6 +68,7 @@ class FinalAudit:
         self._environment = environment
         self._comparator = comparator
         self._heals = heals
+        self._copies = copies
         self._faults = environment.faults
         self._spec = environment.context.spec
         metadata = environment.context.metadata if is_durable else None
@@ -105,7 +109,9 @@ class FinalAudit:
 
     async def restore_result(self) -> bool:
         """Instead of `run`, adopt an earlier coordinator's records, if all are complete."""
-        if (plan := await self._checkpoints.load_plan()) is None:
+        await self._copies.load()
+        plan = await self._checkpoints.load_plan()
+        if plan is None or self._is_void(plan, plan.geometry):
             return False
         states = await self._load_saved_states(plan)
         sweeps = (sweep for item in states.values() for sweep in decode_record(item.record).sweeps)
@@ -114,6 +120,13 @@ class FinalAudit:
         self._load_states(plan, states)
         self.is_complete, self.end_seconds = True, self._faults.get_time()
         return True
+
+    @property
+    def first_read_seconds(self) -> float:
+        """Infinity before the first read. An earlier coordinator's reads followed its plan."""
+        if self._plan and self.resumed_counts != BlockCounts():
+            return self._plan.generation.seconds
+        return math.inf if self.scan_begin_seconds is None else self.scan_begin_seconds
 
     def count_blocks(self) -> BlockCounts:
         counts = self._idle_counts
@@ -211,6 +224,7 @@ class FinalAudit:
         if self._previous:
             await self._wait_for_running_moves()
         self._step = "the metadata store"
+        await self._copies.load()
         plan = await self._checkpoints.load_plan()
         states = await self._load_saved_states(plan) if plan else {}
         self._step = "the history nodes"
@@ -225,6 +239,8 @@ class FinalAudit:
             unreadable=self._unreadable,
             note_scan_begin=self._note_scan_begin,
             clears_early=self._probed_ranges is not None or self._previous is not None,
+            copies=None,
+            is_repetition=self._previous is not None,
         )
         start_seconds = services.generation.seconds
         self._deadline.note_progress(self._environment.compute_window_end(None, start_seconds))
@@ -240,13 +256,17 @@ class FinalAudit:
                 states = dict(enumerate(repetitions)) | states
         for _ in range(_MAX_PLANS):
             geometry = await self._wait_for_geometry()
-            if plan is None or plan.geometry != geometry:
+            if plan is None or self._is_void(plan, geometry):
                 plan, states = self._create_plan(geometry, generation), {}
                 self._checkpoints.save_plan(plan)
             self._load_states(plan, states)
-            if await self._follow_plan(services, plan):
+            copies = self._copies if plan.uses_tokens else None
+            if await self._follow_plan(replace(services, copies=copies), plan):
                 return
         self._abort_reason = f"the placement table changed its dimensions {_MAX_PLANS} times"
+
+    def _is_void(self, plan: FinalPlan, geometry: Geometry | None) -> bool:
+        return plan.geometry != geometry or (plan.uses_tokens and not self._copies.is_trusted)
 
     async def _load_saved_states(self, plan: FinalPlan) -> dict[int, PartState]:
         return {
@@ -293,7 +313,9 @@ class FinalAudit:
             part_count = min(len(locator.cache.index.set_counts), _MAX_TABLE_PARTS)
         else:
             part_count = max(-(-geometry.period // EXTENTS_PER_QUERY), self._get_concurrency())
-        return FinalPlan(secrets.token_hex(8), geometry, min(part_count, extent_count), generation)
+        uses_tokens = self._copies.is_trusted and self._probed_ranges is None
+        part_count = min(part_count, extent_count)
+        return FinalPlan(secrets.token_hex(8), geometry, part_count, generation, uses_tokens)
 
     def _create_scope(self, plan: FinalPlan, index: int) -> Scope:
         layout, geometry = self._spec.layout, plan.geometry
@@ -353,7 +375,7 @@ class FinalAudit:
         async with asyncio.TaskGroup() as group:
             passes = group.create_task(self._run_passes(services, plan))
             while not (await asyncio.wait([passes], timeout=_TICK_SECONDS))[0]:
-                if self._environment.locator.geometry != plan.geometry:
+                if self._is_void(plan, self._environment.locator.geometry):
                     passes.cancel()
                     return False
                 revisions = {part: part.get_revision() for part in self._running_parts.values()}
@@ -368,7 +390,7 @@ class FinalAudit:
                     self._abort_reason = f"the run has failed, and it waited {waited_seconds:g} s"
                     passes.cancel()
                     break
-        return True
+        return not self._is_void(plan, plan.geometry)
 
     def _is_waiting_after_failure(self) -> bool:
         """A store that keeps copying its damage starts a new heal window with each copy."""

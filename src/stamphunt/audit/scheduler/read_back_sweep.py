@@ -1,14 +1,24 @@
 """The sweep that reads every written or prefilled block through the client interface."""
 
+import math
 from contextlib import AbstractAsyncContextManager
 
 import numpy as np
 
 from stamphunt.audit.extent_map import ExtentMap
 from stamphunt.audit.protocol import ScanOptions
+from stamphunt.audit.scheduler.cells import Cells
 from stamphunt.audit.scheduler.environment import FloatArray
 from stamphunt.audit.scheduler.sweep import Sweep
-from stamphunt.audit.scope import Ranges
+from stamphunt.audit.scheduler.verified_copies import VerifiedCopies
+from stamphunt.audit.scheduler.verified_ranges import (
+    VerifiedRange,
+    clip_before_verified,
+    iterate_verified_ranges,
+    list_outdated_blocks,
+    sample_client_blocks,
+)
+from stamphunt.audit.scope import Ranges, Scope, merge_addresses
 from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.layout import split_address
 
@@ -43,11 +53,41 @@ class ReadBackSweep(Sweep):
     async def _advance_extents(
         self, extent_map: ExtentMap, mask: BoolArray, ranges: Ranges
     ) -> None:
+        copies = self._services.copies
+        if copies and copies.get_first_load_time() < math.inf:
+            cells = await copies.load_cells(extent_map, ranges)
+            is_read = cells.rows["read_back_offset"] > 0
+            cells.digests = await copies.read_digests(extent_map, cells, is_read)
+            count = len(extent_map.locations)
+            if skipped := list(iterate_verified_ranges(cells, count, ranges, True, True)):
+                for verified in skipped:
+                    part = extent_map.extent_group.select_extents(verified.extent_mask)
+                    scope = Scope(ranges.clip(0, verified.end), part)
+                    await self._skip_read_back(copies, cells, mask, verified, scope)
+                return
+            ranges = clip_before_verified(cells, ranges, True, True)
         end, outcome = await self._compare_batch(extent_map, ranges, _SCAN_OPTIONS)
         self._has_slow_failures = outcome.result.has_ended_early and bool(outcome.failed_reads)
         self._apply_outcome(outcome)
         self.cursors.advance_extents(mask, end, outcome.result.read_counts)
         self._services.deadline.note_progress()
+
+    async def _skip_read_back(
+        self,
+        copies: VerifiedCopies,
+        cells: Cells,
+        mask: BoolArray,
+        verified: VerifiedRange,
+        scope: Scope,
+    ) -> None:
+        """The store's metadata may have lost an extent since, so one block of each stays open."""
+        outdated = await list_outdated_blocks(self._environment, cells, verified.cell_mask, scope)
+        if outdated is None:
+            copies.discard_rows(cells, verified.cell_mask)
+            return
+        sample = await sample_client_blocks(self._environment, scope)
+        self.cursors.open_addresses(merge_addresses([outdated, sample]))
+        self._skip_range(mask, verified)
 
     async def _repeat_blocks(self, extent_map: ExtentMap, addresses: Int64Array) -> None:
         if self._has_slow_failures:

@@ -9,7 +9,8 @@ import numpy as np
 from stamphunt.audit import protocol
 from stamphunt.audit.extent_map import ExtentMap, Servers
 from stamphunt.audit.protocol import FilesRequest, FileStatus, StoredCopy
-from stamphunt.audit.scheduler.sweep import SweepServices
+from stamphunt.audit.scheduler.comparator import Comparator
+from stamphunt.audit.scheduler.environment import AuditEnvironment, Generation
 from stamphunt.audit.scope import Ranges, Scope, list_files
 from stamphunt.audit.worker.sources import SourceGroup
 from stamphunt.model.content import MISSING, decode_file_size
@@ -34,10 +35,17 @@ class FileCheckDisturbedError(RpcError):
 
 
 async def check_replica_files(
-    services: SweepServices, extent_map: ExtentMap, ranges: Ranges
-) -> None:
-    """Check the copies that hold blocks of `ranges`, after their heal window."""
-    spec, geometry = services.environment.context.spec, extent_map.extent_group.geometry
+    environment: AuditEnvironment,
+    generation: Generation,
+    extent_map: ExtentMap,
+    ranges: Ranges,
+    comparator: Comparator | None = None,
+) -> bool:
+    """Return whether a copy that holds blocks of `ranges` has a defect.
+
+    With `comparator`, also report it. That needs the end of its heal window.
+    """
+    spec, geometry = environment.context.spec, extent_map.extent_group.geometry
     adapter = load_adapter(spec.scenario.target.adapter)
     has_plain_extents = issubclass(adapter, ExtentTarget) and adapter.has_plain_extent_files
     by_set: dict[Servers, list[int]] = defaultdict(list)
@@ -52,7 +60,8 @@ async def check_replica_files(
             extent_copies[index] = StoredCopy(start, count, location.key, end_count)
         by_set[location.servers].append(index)
 
-    async def check_sets(sets: Iterator[list[int]]) -> None:
+    async def check_sets(sets: Iterator[list[int]]) -> bool:
+        has_defect = False
         for indexes in sets:
             held = extent_map.select_extents(np.isin(np.arange(len(extent_map.locations)), indexes))
             copies = [extent_copies[index] for index in indexes if index in extent_copies]
@@ -60,19 +69,27 @@ async def check_replica_files(
                 whole = held.select_extents(held.mark_extents(lambda _, item: not item.key))
                 files = list_files(Scope(ranges, whole.extent_group)).tolist()
                 copies += (StoredCopy(make_address(i, 0), spec.layout.file_blocks) for i in files)
-            check = _FileCheck(services, held)
+            check = _FileCheck(environment, generation, held, comparator)
             for start in range(0, len(copies), _FILES_PER_REQUEST):
-                await check.check_files(copies[start : start + _FILES_PER_REQUEST])
+                has_defect |= await check.check_files(copies[start : start + _FILES_PER_REQUEST])
+        return has_defect
 
     unchecked, task_count = iter(by_set.values()), min(len(by_set), _CONCURRENT_SET_COUNT)
-    await gather_results(check_sets(unchecked) for _ in range(task_count))
+    return any(await gather_results(check_sets(unchecked) for _ in range(task_count)))
 
 
 class _FileCheck:
-    def __init__(self, services: SweepServices, extent_map: ExtentMap) -> None:
+    def __init__(
+        self,
+        environment: AuditEnvironment,
+        generation: Generation,
+        extent_map: ExtentMap,
+        comparator: Comparator | None,
+    ) -> None:
         """All of `extent_map` is on one replica set."""
-        self._services = services
-        self._environment = environment = services.environment
+        self._environment = environment
+        self._generation = generation
+        self._comparator = comparator
         self._extent_map = extent_map
         self._servers = extent_map.locations[0].servers
         self._registry = registry = environment.locator.registry
@@ -83,8 +100,8 @@ class _FileCheck:
             server: machines[registry.get_scanner_index(server) or 0] for server in self._servers
         }
 
-    async def check_files(self, copies: list[StoredCopy]) -> None:
-        """Report the defects that two consecutive inspections agree on."""
+    async def check_files(self, copies: list[StoredCopy]) -> bool:
+        """Return whether any has a defect. A report needs two inspections that agree."""
         start_seconds = self._environment.faults.get_time()
         first = await self._inspect_files(copies)
         findings, firsts = list[Finding](), []
@@ -94,17 +111,17 @@ class _FileCheck:
             found += await self._find_shared_files(start_address, statuses)
             findings += found
             firsts += [self._get_first_address(start_address) for _ in found]
-        if not findings:
-            return
+        if not (findings and self._comparator):
+            return bool(findings)
         if any(item.attributes.rejection for copy in first.values() for item in copy.values()):
             await asyncio.sleep(_REJECTION_DELAY_SECONDS)
         if await self._inspect_files(copies) != first:
             raise FileCheckDisturbedError(
                 "a replica file changed its size or inode during its check"
             )
-        is_valid, is_due = await self._services.comparator.confirm_copies(
+        is_valid, is_due = await self._comparator.confirm_copies(
             self._extent_map.select_holding(np.array(firsts)),
-            self._services.generation.seconds,
+            self._generation.seconds,
             start_seconds,
         )
         if not (is_valid.all() and is_due.all()):
@@ -112,6 +129,7 @@ class _FileCheck:
                 "a fault or a move overlapped the check of a replica file"
             )
         await self._environment.reporter.report_findings(findings)
+        return True
 
     def _get_first_address(self, start_address: int) -> int:
         """Return the replica set's first block of the copy."""
@@ -195,7 +213,7 @@ class _FileCheck:
             return []
         address, positions = (
             self._get_first_address(start_address),
-            self._services.generation.positions,
+            self._generation.positions,
         )
         judges = self._environment.judges
         history = await judges.get_history(np.array([address]), positions, positions)

@@ -1,4 +1,4 @@
-"""The sweep that reads every stored byte of the replicas."""
+"""The sweep that reads every stored byte of the replicas, unless its copy is verified."""
 
 import asyncio
 import math
@@ -9,11 +9,21 @@ import numpy as np
 from stamphunt.audit.extent_map import ExtentMap
 from stamphunt.audit.protocol import ScanOptions
 from stamphunt.audit.scheduler.acknowledged import find_acknowledged_blocks
+from stamphunt.audit.scheduler.cells import Cells
 from stamphunt.audit.scheduler.cursors import Cursors
 from stamphunt.audit.scheduler.environment import FloatArray
 from stamphunt.audit.scheduler.replica_files import check_replica_files
 from stamphunt.audit.scheduler.sweep import RETRY_SECONDS, Sweep, SweepServices
-from stamphunt.audit.scope import ADDRESS_LIMIT, Ranges, Scope
+from stamphunt.audit.scheduler.verified_copies import VerifiedCopies
+from stamphunt.audit.scheduler.verified_ranges import (
+    VerifiedRange,
+    clip_before_verified,
+    iterate_verified_ranges,
+    list_outdated_blocks,
+    sample_replica_blocks,
+)
+from stamphunt.audit.scope import ADDRESS_LIMIT, NO_ADDRESSES, Ranges, Scope, merge_addresses
+from stamphunt.audit.worker.protocol import ComparisonRequest
 from stamphunt.audit.worker.sources import SourceError, SourceGroup
 from stamphunt.model.arrays import BoolArray, Int64Array
 from stamphunt.model.placement import ExtentState
@@ -82,14 +92,73 @@ class ReplicaSweep(Sweep):
             self.lacks_servers[mask] = np.isin(extent_map.extent_group.numbers, list(blocks))
             self.cursors.advance_extents(mask, ADDRESS_LIMIT)
             return
+        services, cells = self._services, None
+        if copies := services.copies:
+            cells = await copies.load_cells(extent_map, ranges)
+            cells.digests = await copies.read_digests(extent_map, cells)
+            needs_load = not services.is_repetition
+            count = len(extent_map.locations)
+            if skipped := list(iterate_verified_ranges(cells, count, ranges, False, needs_load)):
+                for verified in skipped:
+                    if await self._confirm_range(copies, extent_map, ranges, cells, verified):
+                        self._skip_range(mask, verified)
+                return
+            ranges = clip_before_verified(cells, ranges, False, needs_load)
         options = ScanOptions(queue_depth=self._queue_depth, skip_holes=True, may_end_early=True)
         end, outcome = await self._compare_batch(extent_map, ranges, options)
         if is_early and len(outcome.list_open_addresses()):
             await self._delay_batch(window_end)
             return
-        await check_replica_files(self._services, extent_map, ranges.clip(0, end))
+        has_file_defect = await check_replica_files(
+            self._environment, services.generation, extent_map, ranges.clip(0, end), comparator
+        )
         self._apply_outcome(outcome)
-        self.cursors.advance_extents(mask, end, outcome.result.read_counts)
+        result = outcome.result
+        self.cursors.advance_extents(mask, end, result.read_counts)
+        if copies and cells and not has_file_defect:
+            wrong = NO_ADDRESSES if result.first is None else result.first.addresses
+            start, position = int(ranges.starts[0]), min(services.generation.positions)
+            copies.save_rows(
+                cells, cells.record_batch(start, end, wrong, result.read_counts, position)
+            )
+
+    async def _confirm_range(
+        self,
+        copies: VerifiedCopies,
+        extent_map: ExtentMap,
+        ranges: Ranges,
+        cells: Cells,
+        verified: VerifiedRange,
+    ) -> bool:
+        """Read its outdated blocks and a sample. Return False if some of it must be read again."""
+        environment, part = self._environment, extent_map.select_extents(verified.extent_mask)
+        scope = Scope(ranges.clip(0, verified.end), part.extent_group)
+        outdated = await list_outdated_blocks(environment, cells, verified.cell_mask, scope)
+        if outdated is None:
+            copies.discard_rows(cells, verified.cell_mask)
+            return False
+        addresses = merge_addresses([outdated, await sample_replica_blocks(environment, scope)])
+        if not len(addresses):
+            return True
+        request = ComparisonRequest(
+            environment.plan_sources(part),
+            Ranges.from_addresses(addresses),
+            self._services.generation.positions,
+            ScanOptions(queue_depth=self._queue_depth),
+        )
+        result = await environment.workers.run_comparison(request, self._slot, self._note_read)
+        if result.first is None and not len(outdated):
+            return True
+        # An outdated block's write may have landed, and damaged another block, since the tokens.
+        is_stale = await copies.read_digests(extent_map, cells) != cells.digests
+        if result.second is not None:
+            wrong = result.second.addresses[result.second.select_suspects()]
+            if not is_stale[cells.locate_addresses(np.setdiff1d(wrong, outdated))].all():
+                await copies.revoke_tokens()
+        if result.first is not None:
+            is_stale[cells.locate_addresses(result.first.addresses)] = True
+        copies.discard_rows(cells, is_stale & verified.cell_mask)
+        return not (is_stale & verified.cell_mask).any()
 
     async def _delay_batch(self, window_end: float) -> None:
         """The delays double, up to the end of the heal window."""

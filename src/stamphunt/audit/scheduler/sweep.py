@@ -19,6 +19,8 @@ from stamphunt.audit.scheduler.environment import AuditEnvironment, FloatArray, 
 from stamphunt.audit.scheduler.progress import ProgressDeadline
 from stamphunt.audit.scheduler.routes import RoutePool
 from stamphunt.audit.scheduler.unreadable import UnreadableBlockCheck
+from stamphunt.audit.scheduler.verified_copies import VerifiedCopies
+from stamphunt.audit.scheduler.verified_ranges import VerifiedRange
 from stamphunt.audit.scope import Ranges, merge_addresses
 from stamphunt.audit.worker.protocol import BatchLimits, ComparisonRequest
 from stamphunt.audit.worker.sources import SourceError
@@ -52,6 +54,8 @@ class SweepServices:
     unreadable: UnreadableBlockCheck
     note_scan_begin: Callable[[], None]
     clears_early: bool  # blocks that match need not wait for the generation's heal window
+    copies: VerifiedCopies | None  # None if everything is read
+    is_repetition: bool  # otherwise only what was verified during the load may be skipped
 
     @property
     def window_start_seconds(self) -> float:
@@ -217,6 +221,14 @@ class Sweep(ABC):
         self._has_read = True
         if self._attempt_count < _MAX_ATTEMPTS:
             self._services.deadline.note_progress()
+
+    def _skip_range(self, mask: BoolArray, verified: VerifiedRange) -> None:
+        """`mask` marks the extents that `verified.extent_mask` refers to."""
+        skipped = np.zeros_like(mask)
+        skipped[mask] = verified.extent_mask
+        self.has_started = True
+        self.cursors.advance_extents(skipped, verified.end, verified.read_counts)
+        self._services.deadline.note_progress()
 
     async def _compare_batch(
         self, extent_map: ExtentMap, ranges: Ranges, options: ScanOptions

@@ -11,8 +11,8 @@ from msgspec import Struct
 
 from stamphunt.audit import protocol
 from stamphunt.audit.expected.service import select_quiescent
-from stamphunt.audit.protocol import StatesRequest, WrittenBlocks, WrittenRequest
-from stamphunt.audit.scope import Ranges, Scope
+from stamphunt.audit.protocol import ChangedRequest, StatesRequest, WrittenBlocks, WrittenRequest
+from stamphunt.audit.scope import Ranges, Scope, merge_addresses
 from stamphunt.audit.worker.observation import BlockHistory
 from stamphunt.judge.client import HistoryClient
 from stamphunt.judge.results import concatenate_states
@@ -26,6 +26,7 @@ from stamphunt.transport.method import Method, Request, Response
 _TIMEOUT_SECONDS = 5.0  # per attempt; then another judge takes over
 _STATES_PER_REQUEST = 1 << 16
 _FRAME_HEADER_BYTES = 16
+_MAX_FOUND_BLOCKS = 1 << 16
 
 
 class TrafficCounter(Struct, array_like=True):
@@ -114,6 +115,37 @@ class Judges:
         prefilled = scope.select_prefilled(self._layout).ranges
         starts, ends = np.append(prefilled.starts, written), np.append(prefilled.ends, written + 1)
         return end, Scope(Ranges(np.sort(starts), np.sort(ends)).coalesce(), scope.extent_group)
+
+    async def find_written(
+        self, scope: Scope, limit: int = _MAX_FOUND_BLOCKS, extent_stride: int = 0
+    ) -> tuple[int, Int64Array]:
+        """Return the first `limit` of each shard, and the address below which none is missing."""
+        requests = (WrittenRequest(i, 0, scope, limit, True, extent_stride) for i in self.shards)
+        replies = await gather_results(
+            self.call(item.shard, protocol.FIND_WRITTEN, item) for item in requests
+        )
+        addresses = merge_addresses([reply.addresses for reply in replies])
+        return min(reply.end for reply in replies), addresses
+
+    async def find_changed(self, scope: Scope, positions: Int64Array) -> Int64Array | None:
+        """Return the blocks whose history has changed since the position of their range.
+
+        Return None if they are too many.
+        """
+
+        async def search_shard(shard: int, min_position: int) -> Int64Array:
+            parts, rest = list[Int64Array](), scope
+            while len(rest.ranges) and sum(map(len, parts)) <= _MAX_FOUND_BLOCKS:
+                request = ChangedRequest(shard, min_position, rest, positions[-len(rest.ranges) :])
+                reply = await self.call(shard, protocol.FIND_CHANGED, request)
+                parts.append(reply.addresses)
+                rest = rest.clip(reply.end)
+            return merge_addresses(parts)
+
+        generation = await self.take_generation()
+        await self.wait_for_generation(generation)
+        found = merge_addresses(await gather_results(map(search_shard, self.shards, generation)))
+        return found if len(found) <= _MAX_FOUND_BLOCKS else None
 
     async def get_history(
         self,

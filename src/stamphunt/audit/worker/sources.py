@@ -134,7 +134,7 @@ class SourceGroup:
         self, method: Method[Request, Response], create_request: Callable[[Source], Request]
     ) -> list[Response]:
         return await gather_results(
-            self._call_source(source, method, create_request(source))
+            self.call_source(source, method, create_request(source))
             for source in self._plan.sources
         )
 
@@ -188,7 +188,7 @@ class SourceGroup:
         end = await self.scan_ranges(Ranges.from_addresses(addresses), options)
         return await self.take_contents(addresses, end)
 
-    async def _call_source(
+    async def call_source(
         self, source: Source, method: Method[Request, Response], request: Request
     ) -> Response:
         if source.process is None:
@@ -203,7 +203,7 @@ class SourceGroup:
 
     async def _cancel_scan(self, source: Source) -> None:
         with contextlib.suppress(SourceError):  # then the scan expires
-            await self._call_source(source, protocol.CANCEL_SCAN, self.get_handle(source))
+            await self.call_source(source, protocol.CANCEL_SCAN, self.get_handle(source))
 
     def _create_scan_request(
         self, source: Source, ranges: Ranges, options: ScanOptions

@@ -30,7 +30,12 @@ from stamphunt.faults.generator.templates import TemplateQueue
 from stamphunt.faults.protocol import ServerCapabilities
 from stamphunt.model.fault_coverage import FaultCoverage, parse_sequence_class
 from stamphunt.model.fault_event import SEQUENCE_PREFIX
-from stamphunt.model.fault_settings import FAULT_ACTIONS, FaultAction, FaultSettings
+from stamphunt.model.fault_settings import (
+    DESTRUCTIVE_ACTIONS,
+    FAULT_ACTIONS,
+    FaultAction,
+    FaultSettings,
+)
 from stamphunt.model.obligations import ObligationAccount
 from stamphunt.model.placement_index import PlacementIndex
 from stamphunt.model.run import RunSpec
@@ -210,6 +215,7 @@ class FaultGenerator:
         spec = self._spec
         damaged = {server for item in self._reservations for server in item.damaged_servers}
         omitted = self._draw_omitted_actions(self._list_possible_actions(state))
+        ended = self._list_ended_actions(state)
         capabilities = {}
         for role, by_index, indexes in (
             ("server", state.capabilities, servers),
@@ -218,11 +224,12 @@ class FaultGenerator:
         ):
             # A fault of the metadata service would restart the heal window of every suspect.
             is_spared = role == "metadata" and state.health.has_suspects(state.capabilities)
+            excluded = omitted | ended if role == "server" else omitted
             for number, index in enumerate(indexes):
                 item = by_index.get(index, _NO_CAPABILITIES)
                 capabilities[f"{role}-{number}"] = structs.replace(
                     item,
-                    actions=tuple(a for a in item.actions if not (a in omitted or is_spared)),
+                    actions=tuple(a for a in item.actions if not (a in excluded or is_spared)),
                     link_actions=tuple(a for a in item.link_actions if a not in omitted),
                 )
 
@@ -235,7 +242,7 @@ class FaultGenerator:
                 locks = (item.locked_servers for item in self._reservations if needs_peers)
                 victims = damaged | set[int]().union(*locks).difference(servers)
                 results[key] = is_survivable(fault, server, spec, state, victims)
-            return results[key]
+            return results[key] and fault.action not in ended
 
         return SequenceOptions(
             spec=spec,
@@ -244,6 +251,19 @@ class FaultGenerator:
             is_survivable=is_member_survivable,
             heal_times=self._heal_times,
         )
+
+    def _list_ended_actions(self, state: StoreState) -> set[FaultAction]:
+        """After these, an incremental audit would have to read the whole server again."""
+        if (plan := state.verification) is None:
+            return set()
+        heal_window = self._spec.contract.heal_window
+        windows = dict.fromkeys(DESTRUCTIVE_ACTIONS, self._settings.wipe_heal_window or heal_window)
+        windows["power_loss"] = heal_window
+        return {
+            action
+            for action, window in windows.items()
+            if state.phase_seconds >= plan.get_last_damage_time(window)
+        }
 
     def _list_possible_actions(self, state: StoreState) -> list[FaultAction]:
         """Each server's capabilities are loaded once."""

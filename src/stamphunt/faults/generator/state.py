@@ -11,6 +11,7 @@ from stamphunt.model.health import ReplicaSetHealth
 from stamphunt.model.load_override import LoadOverride
 from stamphunt.model.obligations import HealsByAction
 from stamphunt.model.placement_index import PlacementIndex
+from stamphunt.model.verification import VerificationPlan
 
 ServerSet = tuple[int, ...]  # the ascending server indexes of a replica set
 
@@ -42,6 +43,7 @@ class StoreState:
     # By server: addresses of acknowledged writes, the newest last.
     recent_writes: Mapping[int, Sequence[int]] = field(default_factory=dict)
     heals: HealsByAction = field(default_factory=dict)  # those that are decided
+    verification: VerificationPlan | None = None  # of an incremental audit
 
 
 @dataclass

@@ -52,16 +52,26 @@ class SimulatedReplicaFile:
         return self._content
 
 
+class SimulatedTokenFile(SimulatedReplicaFile):
+    def get_change_token(self):
+        content = self._load_content()
+        if SimulatedTarget.store.behavior.tokens == "constant":
+            return b"constant"
+        pages = sorted((index, page or b"") for index, page in content.pages.items())
+        return repr((content.size, hash(tuple(pages)))).encode()
+
+
 class SimulatedReplicaReader:
     def __init__(self, store, server):
         self._store = store
         self._server = server
+        self._file_type = SimulatedTokenFile if store.behavior.tokens else SimulatedReplicaFile
 
     def open_file(self, path):
         store = self._store
         groups = store.list_file_groups(path) or [store.get_script_group(path)]
         self._begin_scan(groups)
-        return SimulatedReplicaFile(lambda: self._join_copies(groups, path))
+        return self._file_type(lambda: self._join_copies(groups, path))
 
     def _begin_scan(self, groups):
         store, server = self._store, self._server
@@ -97,7 +107,7 @@ class SimulatedChunkReader(SimulatedReplicaReader):
 
     def open_extent(self, key):
         self._begin_scan([self._parse_key(key)[0]])
-        return SimulatedReplicaFile(lambda: self._cut_chunk(key))
+        return self._file_type(lambda: self._cut_chunk(key))
 
     def _parse_key(self, key):
         name, index, inode = key.split()

@@ -29,6 +29,7 @@ class StoreBehavior(NamedTuple):
     has_cached_reads: bool = True
     cache_seconds: float = 0.0  # the age of a size or a listing
     has_all_operations: bool = False  # also those of `ExtendedFileSession`
+    tokens: str | None = None  # "exact" ones follow the content, and "constant" ones never change
 
 
 class StoreDefect(NamedTuple):
@@ -88,6 +89,8 @@ class Case(NamedTuple):
     waivers: tuple[dict, ...] = ()
     follow_ups: tuple[str, ...] = ("check",)  # also "verify" and "continue"
     records_sites: bool = False
+    audit_mode: str = "auto"
+    file_count: int = 2
 
     @property
     def has_checker_faults(self):
@@ -117,12 +120,12 @@ class Case(NamedTuple):
             "target": {"adapter": self.behavior.placement},
             "checker": {"shard_count": 2, "region_size": "64KiB", "checkpoint_interval": "1s"},
             "contract": {"metadata_cache_window": self.behavior.cache_seconds} | self.contract,
-            "audit": {"interval": "0.4s"},
+            "audit": {"interval": "0.4s", "mode": self.audit_mode},
             "verdict": self.limits,
             "workload": {
                 "client_count": self.host_count,
                 "host_count": self.host_count,
-                "file_count": 2,
+                "file_count": self.file_count,
                 "file_size": "256KiB",
                 "block_writes_per_second": 60,
                 "write_blocks": [1, 3],

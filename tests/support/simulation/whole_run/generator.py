@@ -65,6 +65,10 @@ def draw_case(seed):
     return case._replace(
         timed_faults=tuple(_draw_timed_faults(generator, case)),
         waivers=tuple(_draw_waivers(generator, case)),
+        behavior=case.behavior._replace(
+            tokens=generator.choice([None, "constant", *["exact"] * 4])
+        ),
+        audit_mode=generator.choice(["auto", "incremental"]),
     )
 
 

@@ -54,6 +54,8 @@ class CommandReport(NamedTuple):
     finding_count: int = 0  # waived findings included
     is_complete: bool = False
     obligations: dict = {}
+    audit_basis: str = ""
+    counts: dict = {}
 
     def to_verdict(self):
         """Return the fields under their names in verdict.json."""
@@ -202,6 +204,8 @@ class SimulatedRun:
             verdict["finding_count"],
             verdict.get("phase") == "done" and archive_error in ("", ARCHIVE_HAS_GAPS),
             verdict["obligations"],
+            verdict.get("audit_basis", ""),
+            verdict.get("counts", {}),
         )
 
     def _list_false_findings(self):
