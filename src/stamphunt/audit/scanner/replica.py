@@ -8,7 +8,7 @@ import contextlib
 import mmap
 import threading
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor, ThreadPoolExecutor
 from functools import cache
 from typing import NamedTuple, TypeVar, cast
@@ -25,7 +25,8 @@ from stamphunt.audit.protocol import (
 from stamphunt.audit.scanner.cached import read_cached_blocks
 from stamphunt.audit.scanner.files import inspect_files
 from stamphunt.audit.scanner.scan import Scan, ScanService
-from stamphunt.audit.scope import Chunk, Ranges, Scope
+from stamphunt.audit.scanner.spans import ScopeSpans, Span, pack_chunks
+from stamphunt.audit.scope import Chunk
 from stamphunt.model.arrays import ByteArray, Int64Array
 from stamphunt.model.content import MISSING, UNREADABLE
 from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT, Layout
@@ -45,7 +46,6 @@ _HUGE_PAGE_SIZE = 2 << 20  # direct I/O pins one much faster than 512 small page
 _BUFFER_SIZE = 4 * _HUGE_PAGE_SIZE  # see journal/scanner.md
 _READS_PER_CHUNK = 64
 _MAX_HOLE_READ_SIZE = 64 << 10  # a hole up to this size costs less to read than another request
-_DATA_RANGES_PER_STEP = 256
 _MAX_THREADS = 64
 _MAX_CACHED_READS = _MAX_THREADS // 2
 
@@ -134,6 +134,7 @@ class _ReplicaScan:
         self._layout = scan.layout
         self._reader = reader
         self._page_blocks = max(1, PAGE_SIZE // scan.layout.block_size)
+        self._spans = ScopeSpans(scan.request.scope)
         self._planned_copy = _Copy(0, 0, "")  # of the chunk that `_chunks` yielded last
         self._chunks = scan.limit_chunks(self._plan_chunks())
         self._lock = threading.Lock()
@@ -166,44 +167,38 @@ class _ReplicaScan:
         stack.callback(file.close)
         return file
 
-    def _iterate_copies(self) -> Iterator[tuple[_Copy, Scope]]:
-        """Yield the copies that the scan may need, each with its part of the scope."""
+    def _iterate_copies(self) -> Iterator[tuple[_Copy, list[Span]]]:
+        """Yield the copies that the scan may need, each with its part of the scope's ranges."""
         scope, keys = self._scan.request.scope, self._scan.request.keys
         file_blocks, extent_group = self._layout.file_blocks, scope.extent_group
+        clip_ranges = self._spans.clip_ranges
         if not keys:
             for start in np.unique(scope.ranges.starts & ~BLOCK_MASK).tolist():
-                yield _Copy(start, start + file_blocks, ""), scope.clip(start, start + file_blocks)
+                yield _Copy(start, start + file_blocks, ""), clip_ranges(start, start + file_blocks)
             return
         for extent, key in zip(extent_group.numbers.tolist(), keys, strict=True):
             file_index, extent_index = divmod(extent, extent_group.extents_per_file)
             file = _Copy(file_index << FILE_SHIFT, (file_index << FILE_SHIFT) + file_blocks, "")
             start = file.start + extent_index * extent_group.extent_blocks
             end = min(start + extent_group.extent_blocks, file.end)
-            yield _Copy(start, end, key) if key else file, scope.clip(start, end)
+            yield _Copy(start, end, key) if key else file, clip_ranges(start, end)
 
     def _plan_chunks(self) -> Iterator[Chunk]:
-        buffer_blocks, page = _BUFFER_SIZE // self._layout.block_size, self._page_blocks
         listed_keys = {""}
         if keys := [key for key in self._scan.request.keys if key]:
             listed_keys.update(cast(ExtentReader, self._reader).list_extents(keys))
-        for copy, scope in self._iterate_copies():
-            if not len(scope.ranges):
+        for copy, spans in self._iterate_copies():
+            if not spans:
                 continue
-            if self._scan.is_cancelled or self._scan.try_to_end(int(scope.ranges.starts[0])):
+            if self._scan.is_cancelled or self._scan.try_to_end(spans[0][0]):
                 return
             if copy.key not in listed_keys:
                 self._scan.add_tail(copy.start, copy.end, MISSING, may_be_hole=True)
-                continue
-            if not scope.extent_group.select_overlapping(scope.ranges).any():
-                continue
-            self._planned_copy = copy
-            for ranges in self._plan_copy(copy, scope):
-                starts = ranges.starts - (ranges.starts - copy.start) % page
-                aligned = Ranges(starts, ranges.ends + (copy.start - ranges.ends) % page)
-                yield from aligned.coalesce().split(buffer_blocks, buffer_blocks, _READS_PER_CHUNK)
+            elif any(self._spans.select_extents(spans)):
+                self._planned_copy = copy
+                yield from self._plan_copy(copy, spans)
 
-    def _plan_copy(self, copy: _Copy, scope: Scope) -> Iterator[Ranges]:
-        """Yield the ranges to read of `copy`."""
+    def _plan_copy(self, copy: _Copy, spans: list[Span]) -> Iterator[Chunk]:
         layout, size = self._layout, self._layout.block_size
         with contextlib.ExitStack() as stack:
             try:
@@ -220,29 +215,32 @@ class _ReplicaScan:
             # A hole in a prefilled range is lost data, and is read like any other block.
             prefill_end = (copy.start & ~BLOCK_MASK) + layout.prefill_blocks
             sparse_start = prefill_end if self._scan.request.options.skip_holes else end
-            yield from scope.clip(copy.start, min(sparse_start, end)).iterate_ranges()
-            if file:
-                for data in self._find_data(copy, file, scope.ranges.clip(sparse_start, end)):
-                    for ranges in Scope(data, scope.extent_group).iterate_ranges():
-                        yield ranges.coalesce(_MAX_HOLE_READ_SIZE // size)
+            first, last = spans[0][0], min(spans[-1][1], end)
+            if dense := self._spans.clip_ranges(first, min(sparse_start, last)):
+                yield from self._pack_chunks(copy, dense, max_gap=0)
+            if file and (sparse := self._spans.clip_ranges(max(sparse_start, first), last)):
+                data = self._find_data(copy, file, sparse)
+                yield from self._pack_chunks(copy, data, _MAX_HOLE_READ_SIZE // size)
             if end < copy.end:
                 self._scan.add_tail(end, copy.end, MISSING, may_be_hole=bool(copy.key))
 
-    def _find_data(self, copy: _Copy, file: ReplicaFile, ranges: Ranges) -> Iterator[Ranges]:
+    def _pack_chunks(self, copy: _Copy, spans: Iterable[Span], max_gap: int) -> Iterator[Chunk]:
+        page, buffer_blocks = self._page_blocks, _BUFFER_SIZE // self._layout.block_size
+        aligned = (
+            (start - (start - copy.start) % page, end + (copy.start - end) % page)
+            for start, end in self._spans.select_extents(spans)
+        )
+        return pack_chunks(aligned, max_gap, buffer_blocks, _READS_PER_CHUNK)
+
+    def _find_data(self, copy: _Copy, file: ReplicaFile, spans: list[Span]) -> Iterator[Span]:
         size = self._layout.block_size
-        found: list[tuple[int, int]] = []
-        for cursor, end in zip(ranges.starts.tolist(), ranges.ends.tolist(), strict=True):
+        for cursor, end in spans:
             while cursor < end and (data := file.find_data((cursor - copy.start) * size)):
                 start = max(cursor, copy.start + data[0] // size)
                 self._scan.has_found_hole |= start > cursor
                 cursor = max(start + 1, copy.start - (-data[1] // size))
                 if start < end:
-                    found.append((start, min(cursor, end)))
-                if len(found) == _DATA_RANGES_PER_STEP:
-                    yield Ranges(*np.array(found, np.int64).T)
-                    found = []
-        if found:
-            yield Ranges(*np.array(found, np.int64).T)
+                    yield start, min(cursor, end)
 
     def _read_chunk(
         self, copy: _Copy, file: ReplicaFile | None, chunk: Chunk, buffer: ByteArray
