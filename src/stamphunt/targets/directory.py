@@ -31,7 +31,7 @@ def _read_boot_id() -> str:
 class DirectoryReplicaFile:
     """Offset 0 is the first byte after `header_size`, which is a multiple of 4096."""
 
-    def __init__(self, path: Path, header_size: int = 0) -> None:
+    def __init__(self, path: str | Path, header_size: int = 0) -> None:
         self._header_size = header_size
         self._is_direct = True
         try:
@@ -105,7 +105,7 @@ class DirectoryReplicaReader:
 
     def open_file(self, path: str) -> DirectoryReplicaFile:
         try:
-            return DirectoryReplicaFile(self.root / path)
+            return DirectoryReplicaFile(f"{self.root}/{path}")
         except OSError as error:
             if not os.path.isdir(self._marker_path):
                 raise ReplicaUnavailableError(

@@ -30,14 +30,14 @@ def read_cached_blocks(
     layout: Layout, reader: ReplicaReader, request: CachedReadRequest
 ) -> CachedContents:
     """Return the content IDs of the first ranges: as many as `request.max_seconds` allows."""
-    contents, end = np.full(int(request.counts.sum()), MISSING), 0
+    counts = request.counts.tolist()
+    contents, end = np.empty(sum(counts), np.int64), 0
+    contents.fill(MISSING)
     invalid_bytes: dict[int, bytes] = {}
-    keys = request.keys or [""] * len(request.counts)
+    keys = request.keys or [""] * len(counts)
     is_direct = request.may_flush and not has_cached_reads(reader, keys[0])
     deadline = time.monotonic() + request.max_seconds * (_DIRECT_TIME_SHARE if is_direct else 1)
-    for address, count, key in zip(
-        request.addresses.tolist(), request.counts.tolist(), keys, strict=True
-    ):
+    for address, count, key in zip(request.addresses.tolist(), counts, keys, strict=True):
         start, end = end, end + count
         _read_range(layout, reader, request, key, address, contents[start:end], invalid_bytes)
         if time.monotonic() > deadline:

@@ -7,10 +7,11 @@ import asyncio
 import contextlib
 import mmap
 import threading
+import weakref
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor, ThreadPoolExecutor
-from functools import cache
+from functools import cache, partial
 from typing import NamedTuple, TypeVar, cast
 
 import numpy as np
@@ -30,6 +31,7 @@ from stamphunt.audit.scope import Chunk
 from stamphunt.model.arrays import ByteArray, Int64Array
 from stamphunt.model.content import MISSING, UNREADABLE
 from stamphunt.model.layout import BLOCK_MASK, FILE_SHIFT, Layout
+from stamphunt.runtime.call_pool import CallPool
 from stamphunt.runtime.context import NodeContext
 from stamphunt.stamp.kernels import identify_range
 from stamphunt.targets.extents import ExtentReader, ExtentTarget, open_copy
@@ -58,6 +60,8 @@ _spare_buffers: deque[ByteArray] = deque(maxlen=1)
 def serve_scanner(context: NodeContext, target: Target) -> None:
     """Serve this node's server, and the servers that join on its machine."""
     executor = ThreadPoolExecutor(_MAX_THREADS, "scanner")
+    pool = CallPool(_MAX_THREADS)
+    weakref.finalize(context, pool.close)
     cached_read_slots = asyncio.Semaphore(_MAX_CACHED_READS)
     open_replica = cache(target.open_replica)
 
@@ -74,14 +78,12 @@ def serve_scanner(context: NodeContext, target: Target) -> None:
     ) -> Response:
         try:
             reader = await get_reader(request.server_index)
-            return await asyncio.get_running_loop().run_in_executor(
-                executor, function, context.spec.layout, reader, request
-            )
+            return await pool.run_call(partial(function, context.spec.layout, reader, request))
         except Exception as error:
             raise RemoteError(f"the scan failed: {type(error).__name__}: {error}") from error
 
     async def handle_cached_read(request: CachedReadRequest) -> CachedContents:
-        """Reads that hang must not take the threads of the scans."""
+        """Reads that hang must not take all threads of `pool`."""
         if cached_read_slots.locked():
             raise RemoteError(f"{_MAX_CACHED_READS} cached reads are still running")
         async with cached_read_slots:
