@@ -26,7 +26,7 @@ RUN_LIMITS = {
     "workload.controller": ["_MAX_WOKEN_HOSTS"],
     "workload.files.control": ["_MAX_POLLS_PER_SECOND"],
     "workload.pacing": ["_GROUPS_PER_SECOND"],
-    "workload.relay": ["_SCANS_PER_SECOND"],
+    "model.scan_interval": ["_SCANS_PER_SECOND"],
 }
 
 

@@ -23,10 +23,12 @@ from stamphunt.model.output_files import (
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.roles import ROLES, Role
 from stamphunt.model.run import METADATA_PROCESS
+from stamphunt.runtime.allocator import collapse_heap_pages
 from stamphunt.runtime.disk import Disk
 from stamphunt.targets.registry import load_adapter
 
 _PROCESSES_PER_SPAWNER = 400
+_MIN_PROCESSES_FOR_HUGE_PAGES = 200  # with fewer, the forks gain too little to wait for compaction
 
 
 def run_agent(
@@ -76,6 +78,8 @@ def run_agent(
             node_outages,
         )
 
+    if len(processes) >= _MIN_PROCESSES_FOR_HUGE_PAGES:
+        collapse_heap_pages()
     try:
         for _ in range(min(1 + len(processes) // _PROCESSES_PER_SPAWNER, os.cpu_count() or 1)):
             spawners.append(Spawner(partial(run_process, run, processes), spawners))
