@@ -13,7 +13,6 @@ from stamphunt.targets.extents import open_copy, read_stored_attributes
 from stamphunt.targets.protocol import (
     MEDIA_ERRORS,
     PAGE_SIZE,
-    IdentifiedReplicaFile,
     ReplicaFile,
     ReplicaReader,
     allocate_buffer,
@@ -31,7 +30,8 @@ def inspect_files(layout: Layout, reader: ReplicaReader, request: FilesRequest) 
             with contextlib.closing(open_copy(reader, path, copy.key)) as file:
                 read_excess = _read_extent_excess if copy.key else _read_excess
                 status = FileStatus(copy.start_address, None, read_excess(layout, file, copy))
-                if request.include_identities and isinstance(file, IdentifiedReplicaFile):
+                # With a Protocol, `isinstance` costs more than all system calls for the file.
+                if request.include_identities and hasattr(file, "get_identity"):
                     status.identity = file.get_identity()
             if copy.key:
                 is_first = not copy.start_address & BLOCK_MASK

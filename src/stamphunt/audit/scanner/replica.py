@@ -41,11 +41,13 @@ from stamphunt.targets.protocol import (
     ReplicaFile,
     ReplicaReader,
     Target,
+    allocate_buffer,
 )
 from stamphunt.transport.method import RemoteError, Response
 
 _HUGE_PAGE_SIZE = 2 << 20  # direct I/O pins one much faster than 512 small pages
 _BUFFER_SIZE = 4 * _HUGE_PAGE_SIZE  # see journal/scanner.md
+_SMALL_BUFFER_SIZE = 256 << 10  # a thread that reads no more at once needs no huge page
 _READS_PER_CHUNK = 64
 _MAX_HOLE_READ_SIZE = 64 << 10  # a hole up to this size costs less to read than another request
 _MAX_THREADS = 64
@@ -154,8 +156,13 @@ class _ReplicaScan:
                 if copy != opened_copy:
                     stack.close()
                     opened_copy, file = copy, self._open_copy(copy, stack)
-                if buffer is None:
-                    buffer = buffer_stack.enter_context(_borrow_buffer())
+                byte_count = sum(count for _, count in chunk) * self._layout.block_size
+                if buffer is None or len(buffer) < byte_count:
+                    buffer = (
+                        allocate_buffer(_SMALL_BUFFER_SIZE)
+                        if byte_count <= _SMALL_BUFFER_SIZE
+                        else buffer_stack.enter_context(_borrow_buffer())
+                    )
                 self._read_chunk(copy, file, chunk, buffer)
 
     def _open_copy(self, copy: _Copy, stack: contextlib.ExitStack) -> ReplicaFile | None:
