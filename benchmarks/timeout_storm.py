@@ -29,7 +29,7 @@ def create_settings(shard_count, duration):
     return {
         "seed": 5309,
         "duration": duration,
-        "checker": {"node_count": shard_count},
+        "checker": {"node_count": max(shard_count, 3), "shard_count": shard_count},
         "target": {"server_count": SERVER_COUNT},
         "contract": {"heal_window": "30s"},
         "workload": {

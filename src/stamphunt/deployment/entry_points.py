@@ -1,6 +1,7 @@
 """The body of each forked process."""
 
 import asyncio
+import contextlib
 import faulthandler
 import logging
 import os
@@ -51,6 +52,7 @@ from stamphunt.workload.relay import run_relay
 logger = logging.getLogger(__name__)
 
 _MAX_ERROR_CHARACTERS = 1800
+_MAX_CLIENTS_AT_NORMAL_PRIORITY = 256  # on a machine with a history node
 
 
 def configure_logging(log_path: Path, process_name: str) -> None:
@@ -79,7 +81,20 @@ def run_process(
     configure_logging(log_path, process.name)
     if process.kind in (ProcessKind.JUDGE, ProcessKind.FILES):  # their threads free large buffers
         limit_malloc_arenas()  # before the event loop, whose tasks start threads
+    if process.kind == ProcessKind.CLIENT and _has_client_majority(run):
+        with contextlib.suppress(OSError):  # a sandbox may forbid it
+            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     uvloop.run(_run_until_exit(run, process, command.writer, send_event))
+
+
+def _has_client_majority(run: MachineRun) -> bool:
+    """Return whether a judge would get a fraction of a core while the machine's clients are busy.
+
+    Linux divides the time by process. See journal/timeout-storm.md.
+    """
+    indexes = run.spec.machine_indexes
+    client_count = indexes["client"].count(run.index) * run.spec.clients_per_host
+    return run.index in indexes["checker"] and client_count > _MAX_CLIENTS_AT_NORMAL_PRIORITY
 
 
 async def _run_until_exit(
