@@ -23,6 +23,19 @@ async def yield_to_requests() -> None:
         await asyncio.sleep(0)
 
 
+class LogQuantum:
+    """Gives the log two thirds of a busy event loop, however long the other tasks' steps are."""
+
+    def __init__(self) -> None:
+        self._end = 0.0
+
+    async def yield_if_expired(self) -> None:
+        if (paused_at := time.monotonic()) >= self._end:
+            await yield_to_requests()
+            now = time.monotonic()
+            self._end = now + min(2 * (now - paused_at), _MAX_QUANTUM_SECONDS)
+
+
 class QueryScheduler:
     """Runs the steps of long queries one at a time, and the log's records before them."""
 

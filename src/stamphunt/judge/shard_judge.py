@@ -23,7 +23,7 @@ from stamphunt.judge.ordering.sorting import OrderedRecords
 from stamphunt.judge.ordering.stage_state import CORRECTION_DTYPE
 from stamphunt.judge.protocol import Checkpoint
 from stamphunt.judge.results import ContentChange, Event, Note, Violation
-from stamphunt.judge.scheduler import yield_to_requests
+from stamphunt.judge.scheduler import LogQuantum
 from stamphunt.judge.snapshots import SnapshotStore
 from stamphunt.model.arrays import RecordArray
 from stamphunt.model.content import PREFILL_WRITER, make_stamp
@@ -269,10 +269,10 @@ def _list_identities(event: Event) -> list[Hashable]:
 
 
 async def _collect_events(slices: Iterable[list[Event]]) -> list[Event]:
-    events = []
+    events, quantum = [], LogQuantum()
     for part in slices:
         events += part
-        await yield_to_requests()
+        await quantum.yield_if_expired()
     return events
 
 

@@ -16,7 +16,7 @@ from stamphunt.judge.judge import Judge
 from stamphunt.judge.operation_index.index import OperationIndex
 from stamphunt.judge.operation_index.log_reader import LogReader
 from stamphunt.judge.protocol import Checkpoint, StoredFile
-from stamphunt.judge.scheduler import yield_to_requests
+from stamphunt.judge.scheduler import LogQuantum
 from stamphunt.judge.shard_judge import ShardJudge
 from stamphunt.judge.snapshots import SnapshotStore
 from stamphunt.model.arrays import RecordArray
@@ -51,6 +51,7 @@ class ShardState:
         self._indexing: deque[tuple[int, asyncio.Future[None]]] = deque()  # with first positions
         self._read_records = read_records
         self._apply_lock = asyncio.Lock()
+        self._quantum = LogQuantum()
         self._checkpoint_lock = asyncio.Lock()
         self._exported_files: list[StoredFile] = []
         self.has_index_files = asyncio.Event()  # lookups and replays wait until the caller sets it
@@ -92,7 +93,7 @@ class ShardState:
         async with self._apply_lock:
             try:
                 async for _ in self.shard_judge.apply_records(records):
-                    await yield_to_requests()
+                    await self._quantum.yield_if_expired()
             except BaseException as error:
                 # Also after a cancellation, records were released that are not judged or kept.
                 self.judge.record_failure(OSError(f"judging was interrupted by {error!r}"))

@@ -3,7 +3,7 @@
 All times are nanoseconds of the reference clock. `FaultTable` is the reader's side.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from msgspec import Struct, structs
 
@@ -103,11 +103,13 @@ class FaultTable(Struct):
             item if item.action == STALL_ACTION else self._apply_fault(item) for item in intervals
         ]
 
-    def get_watermark(self, servers: Collection[int] | None) -> int:
+    def get_watermark(
+        self, servers: Collection[int] | None, faults: Iterable[FaultInterval] | None = None
+    ) -> int:
         """Return the time before which the log has every begin and end that affects `servers`.
 
         None stands for all servers. After a restart of the coordinator the result may decrease,
-        but an earlier result stays true.
+        but an earlier result stays true. `faults` includes the open ones of `servers`.
         """
         watermark = self.watermark
         times = [
@@ -117,7 +119,8 @@ class FaultTable(Struct):
         ]
         if any(
             item.servers != () if servers is None else item.affects_servers(servers)
-            for item in self.open_faults.values()
+            for item in (self.open_faults.values() if faults is None else faults)
+            if item.end is None
         ):
             times.append(watermark.end_time)
         return min([watermark.time, *times])

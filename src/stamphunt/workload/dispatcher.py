@@ -12,6 +12,7 @@ from stamphunt.model.content import Defect, get_defect, is_piece, make_stamp, sp
 from stamphunt.model.layout import split_address
 from stamphunt.model.load_override import LoadOverride
 from stamphunt.model.run import RunSpec
+from stamphunt.model.scan_interval import compute_watermark_delay
 from stamphunt.model.timing import MIN_PLAN_SECONDS
 from stamphunt.workload import requests
 from stamphunt.workload.messages import Hint, LoadControl, PeerRequest, Steering
@@ -37,9 +38,6 @@ from stamphunt.workload.spool.relay_kernels import ScanTimes
 # at least this long before it is due.
 _MIN_REVISION_LEAD_SECONDS = 0.25
 _MIN_HINT_LEAD_SECONDS = 0.03
-# A call that is reported as running begins at the time in its slot. The time in its outcome is
-# later and more exact, so the watermark waits for the outcomes of short calls.
-_MAX_WATERMARK_DELAY_SECONDS = 0.15
 _MAX_REPEATED_READS = 64  # per scan
 _MAX_READ_REPEATS = 4  # of one block with the same invalid bytes
 _MAX_REMEMBERED_READS = 4096
@@ -74,7 +72,7 @@ class Dispatcher:
         self._is_regular = spec.contract.consistency == "regular"
         self._revision_lead = int((_MIN_REVISION_LEAD_SECONDS + 2 * interval) * SECOND)
         self._hint_lead = int((_MIN_HINT_LEAD_SECONDS + interval) * SECOND)
-        self._watermark_delay = int(min(_MAX_WATERMARK_DELAY_SECONDS, interval) * SECOND)
+        self._watermark_delay = int(compute_watermark_delay(interval) * SECOND)
         self._generator = random.Random(f"{spec.scenario.seed}/{host_index}/{start_id}/schedule")
         self._planner = Planner(spec.scenario, spec.layout, host_index, start_id)
         self._base_rate = mix.arrivals_per_second / workload.client_count

@@ -67,10 +67,10 @@ async def test_read_beyond_the_age_limit_is_counted_and_its_bytes_are_judged(
     for address, read in enumerate(reads):
         reader.add_record(RecordKind.READ_ABANDONED, address, read, 0.1, 0.2)
     log.ship_records(0.25)
-    add_generations(log, log.hosts, 40)
-    reader.add_record(RecordKind.READ_LATE, 0, reads[0], 0.1, 100, content=ZEROS)
-    reader.add_record(RecordKind.READ_LATE, 1, reads[1], 0.1, 100, data=b"x" * LAYOUT.block_size)
-    judge = await judge_log(log, 101, tmp_path)
+    add_generations(log, log.hosts, 100)
+    reader.add_record(RecordKind.READ_LATE, 0, reads[0], 0.1, 160, content=ZEROS)
+    reader.add_record(RecordKind.READ_LATE, 1, reads[1], 0.1, 160, data=b"x" * LAYOUT.block_size)
+    judge = await judge_log(log, 161, tmp_path)
     expected = [FindingKind.LOST_WRITE] * (not is_expired) + [FindingKind.CORRUPT_BLOCK]
     assert [item.kind for item in judge.violations] == expected
     account = compute_block_accounting([get_status(judge)], (), True).reads

@@ -5,6 +5,7 @@ The rule's open obligations rebuild it. It only adds the blocks that the rule ha
 
 import heapq
 import itertools
+from collections import Counter
 from dataclasses import dataclass
 from typing import Any
 
@@ -20,7 +21,10 @@ from stamphunt.model.content import UNREADABLE, ZEROS
 # Each read costs the judge's event loop about 0.1 ms, which a flood of wrong copies must not fill.
 _BLOCK_INTERVAL = NANOSECONDS_PER_SECOND // 1500
 _MAX_BLOCKS_PER_PASS = 1024
-_FULL_SAMPLE_WATCHES = 8192
+_FULL_SAMPLE_WATCHES = 2048
+_MAX_REGULAR_LAG = NANOSECONDS_PER_SECOND
+_MAX_LAG_DIVISOR = 4  # of that count
+_MIN_SERVER_WATCHES = 16  # that a faulty server adds, however many the others have
 _READS_PER_WINDOW = 4  # at least, unless a block is overdue and only lacks a read
 _MAX_LATE_HEAL_DELAY = 4 * NANOSECONDS_PER_SECOND
 _MAX_BUSY_DURATION = NANOSECONDS_PER_SECOND
@@ -51,8 +55,14 @@ class Watch:
 
 
 class ReadSchedule:
-    def __init__(self, checker: HealChecker, interval: int) -> None:
-        """`interval` is the time between two passes."""
+    def __init__(self, checker: HealChecker, interval: int, batch_interval: int = 1) -> None:
+        """`interval` is the time between two passes.
+
+        Reads that no deadline needs wait for a multiple of `batch_interval`, to share their calls.
+        """
+        self._batch_interval = batch_interval
+        self._server_counts = Counter[int]()  # of the sampled writes, by faulty server
+        self.lag = 0  # of the judge; the caller sets it
         self._checker = checker
         self._interval = interval
         self.lookahead = FaultLookahead(checker)
@@ -90,7 +100,16 @@ class ReadSchedule:
         """Return the share of the further unmatched writes that the sample takes."""
         count = self._checker.window // _BLOCK_INTERVAL // _READS_PER_WINDOW
         count = min(max(count, _MAX_BLOCKS_PER_PASS), _FULL_SAMPLE_WATCHES)
-        return (count / max(len(self.watches), count)) ** 2
+        limit = count / min(1 + self.lag / NANOSECONDS_PER_SECOND, _MAX_LAG_DIVISOR)
+        return (limit / max(len(self.watches), limit)) ** 3
+
+    def take_server_quota(self, servers: list[int]) -> bool:
+        """Return whether a write that `servers` have missed joins the sample beyond that share."""
+        faulty = self._faulty_servers.intersection(servers)
+        if all(self._server_counts[server] >= _MIN_SERVER_WATCHES for server in faulty):
+            return False
+        self._server_counts.update(faulty)
+        return True
 
     def select_new_blocks(self, addresses: Int64Array) -> list[int]:
         """Return the sample of those without a watch. Repeating a call selects no further ones."""
@@ -103,6 +122,8 @@ class ReadSchedule:
         faulty = {server for item in faults for server in item.servers or ()}
         if returned := self._faulty_servers - faulty:
             blocks = self._checker.state.open_blocks
+            for server in returned:
+                del self._server_counts[server]
             for address, watch in self.watches.items():
                 block = blocks.get(address)
                 if not block or block.has_lacked_copy or not returned.isdisjoint(block.servers):
@@ -156,6 +177,8 @@ class ReadSchedule:
         remaining = faults.compute_deadline(Bound.EARLIEST, start, window, servers, now).remaining
         watch.is_due, watch.may_flush = remaining <= 0, remaining <= window // 2
         delay = min(abs(window - remaining) // 3, remaining) if remaining > 0 else -remaining // 4
+        if remaining > 0:
+            delay = self._extend_backoff(delay, now, remaining)
         if block and since < NEVER and -remaining > compute_resolution(window):
             scope = None if NO_SERVER in block.suspects else servers
             latest = faults.compute_deadline(Bound.LATEST, since, window, scope, now).remaining
@@ -190,6 +213,13 @@ class ReadSchedule:
         if watch.is_reread:
             self._enqueue_watch(watch, 0)
         return watch.is_reread
+
+    def _extend_backoff(self, delay: int, now: int, remaining: int) -> int:
+        """Repeated reads must leave half of the rate to the others, and time to a lagging judge."""
+        backlog = max(len(self.watches) - _MAX_BLOCKS_PER_PASS, 0) * _BLOCK_INTERVAL
+        extended = max(delay, 2 * (backlog + max(self.lag - _MAX_REGULAR_LAG, 0)))
+        extended += -(now + extended) % self._batch_interval
+        return max(delay, min(extended, remaining // 2))
 
     def _note_unequal_copies(self, watch: Watch) -> None:
         if watch.last and len({*watch.last.contents} - {UNREADABLE}) > 1:

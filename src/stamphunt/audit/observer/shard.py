@@ -38,7 +38,7 @@ from stamphunt.model.layout import FILE_SHIFT
 from stamphunt.model.messages import MessageType, encode_message
 from stamphunt.model.placement import LocatedExtent
 from stamphunt.model.run import RunSpec
-from stamphunt.model.scan_interval import compute_scan_interval
+from stamphunt.model.scan_interval import compute_scan_interval, compute_watermark_delay
 
 # A pass interval and two waits for stragglers fit into the resolution of a deadline.
 _INTERVAL_PER_RESOLUTION = 0.4
@@ -49,10 +49,11 @@ _MAX_CALLS_PER_SECOND = 2400  # for new writes, of all shards to all servers
 _MAX_RUNNING_PASSES = 64
 _QUERY_INTERVAL_SECONDS = 1.0  # between fresh queries that no deadline needs
 _MIN_QUERY_TIMEOUT_SECONDS = 2.0
-_MAX_WATERMARK_DELAY_SECONDS = 0.75  # beyond its scan interval; then a client host is silent
+_SILENT_HOST_SECONDS = 0.6  # beyond the regular age of its watermark
 _MAX_UNREPORTED_WRITES = 1024
 _INITIAL_BLOCKS = 2048
 _SWEPT_BLOCKS = 512
+_MAX_STORED_BLOCKS = 4096  # of one pass, for all servers that are back or at their deadlines
 _PINNED_SHARE = 4  # of a server's holds, at the begin of its fault and again at the end
 _SETTLED_AGE = convert_seconds(2)  # a planned write's block is read only if unchanged for this long
 _MAX_INVALID_BYTES = 256 << 10  # of one message, apart from its last block
@@ -99,11 +100,12 @@ class ShardObserver:
         self._interval = min(_INTERVAL_PER_RESOLUTION * resolution, _MAX_INTERVAL_SECONDS)
         self._wait_seconds = min(_WAIT_PER_RESOLUTION * resolution, _MAX_INTERVAL_SECONDS)
         self._query_timeout = max(self._window_seconds / 2, _MIN_QUERY_TIMEOUT_SECONDS)
-        self._schedule = ReadSchedule(checker, convert_seconds(self._interval))
         summarized = checker.state.summarized_log_position
         log_position = int(checker.get_unread_writes()["log_position"].min(initial=summarized))
         seconds = len(spec.server_names) * spec.layout.shard_count / _MAX_CALLS_PER_SECOND
         self._sample_interval = max(min(seconds, self._window_seconds / 4), self._interval * 0.9)
+        batch_interval = convert_seconds(self._sample_interval) if seconds > self._interval else 1
+        self._schedule = ReadSchedule(checker, convert_seconds(self._interval), batch_interval)
         self._sampler = WriteSampler(
             spec, self._journal, shard, log_position, self._select_missed, self._sample_interval
         )
@@ -219,6 +221,7 @@ class ShardObserver:
         self._consumer.work_seconds, started_at = 0.0, monotonic()
         self._schedule.lookahead.apply_updates(self._sampler.fault_updates)
         self._sampler.fault_updates = []
+        self._schedule.lag = convert_seconds(self._budget.get_lag_seconds())
         clock, faulty_servers = self._clock, self._schedule.update_faults()
         batch = self._collect_blocks(clock.estimate_time(), faulty_servers)
         self._budget.add_work(monotonic() - started_at)
@@ -308,7 +311,8 @@ class ShardObserver:
 
     def _watch_unreported_writes(self, now: int) -> None:
         """The clients of a silent host go on with their plans, of which the log has the intents."""
-        seconds = compute_scan_interval(self._spec.scenario) + _MAX_WATERMARK_DELAY_SECONDS
+        seconds = compute_scan_interval(self._spec.scenario)
+        seconds += compute_watermark_delay(seconds) + _SILENT_HOST_SECONDS
         age = convert_seconds(seconds + self._budget.get_lag_seconds())
         stage, oldest = self._ordered.stage, now - age
         if self._ordered.is_ordering or not stage.get_host_watermarks():
@@ -328,6 +332,10 @@ class ShardObserver:
         heals = lookahead.heals
         self._sample_times = {key: self._sample_times.get(key, 0) for key in heals}
         self._pinned = {key: self._pinned[key] for key in self._pinned if key in heals}
+        due_heals = (
+            heal for key, heal in heals.items() if self._sample_times[key] <= now and heal.fault.end
+        )
+        limit = -(-_MAX_STORED_BLOCKS // max(len({x for i in due_heals for x in i.servers}), 1))
         for key, heal in heals.items():
             sample_time = self._sample_times[key]
             if key not in self._pinned:
@@ -337,7 +345,8 @@ class ShardObserver:
                 self._sample_times[key] = now + remaining if remaining > 0 else NEVER
                 pinned = np.array(self._pinned[key], np.int64)
                 for server in set(heal.servers) - faulty_servers:
-                    samples[server] = np.union1d(self._stored.list_blocks(server), pinned)
+                    stored = self._random.permutation(self._stored.list_blocks(server))
+                    samples[server] = np.union1d(stored[:limit], pinned)
                 if remaining <= 0:
                     self._pinned[key] = []
                 elif not sample_time:
@@ -382,6 +391,8 @@ class ShardObserver:
         is_listed = is_watched | ~is_match | is_late
         is_unsampled = ~is_stored & ~is_watched & ~is_match & is_selected
         is_unsampled &= self._random.random(len(addresses)) >= schedule.compute_missed_fraction()
+        for index in np.flatnonzero(is_unsampled).tolist():
+            is_unsampled[index] = not schedule.take_server_quota(reads.servers[index].tolist())
         # The sample leaves out what an answering scanner has no time for, unless a copy is wrong.
         is_skipped = reads.is_skipped.any(axis=1) & is_selected & ~is_late
         is_skipped &= ((reads.contents == expected[0]) | (reads.contents == UNREADABLE)).all(axis=1)

@@ -61,8 +61,10 @@ MAX_OBLIGATIONS = 1 << 17  # of blocks that have not matched. Further ones are U
 _HARMLESS_RESULTS = ObligationResult.MET, ObligationResult.SUPERSEDED
 _MAX_UNREAD_WRITES = 1 << 18
 # The sample of the writes that were not acknowledged: this many at once, and one per interval.
-_UNACKNOWLEDGED_BURST = 4096
-_UNACKNOWLEDGED_INTERVAL = convert_seconds(0.01)
+_UNACKNOWLEDGED_BURST = 1024
+_UNACKNOWLEDGED_INTERVAL = convert_seconds(0.04)
+# Per fault update, of the closed blocks that wait for the watermark. A new fault can excuse one.
+_MAX_EARLY_DECISIONS = 128
 _MAX_COUNTED_EXTENTS = 1 << 16  # that are remembered, so that a missing copy counts once
 
 
@@ -409,8 +411,13 @@ class HealChecker:
 
     def _decide_blocks(self, is_final: bool = False) -> None:
         state = self.state
+        stride = 1 if is_final else len(state.closed_blocks) // _MAX_EARLY_DECISIONS + 1
+        first_index = state.faults.table.updated_at.time // convert_seconds(0.001)
         state.closed_blocks = [
-            block for block in state.closed_blocks if not self._decide_block(block, is_final)
+            block
+            for index, block in enumerate(state.closed_blocks, first_index)
+            if (index % stride and block.awaits_watermark(state.faults))
+            or not self._decide_block(block, is_final)
         ]
         for block in [item for item in state.open_blocks.values() if item.wrong_reads]:
             if self._decide_block(block):
@@ -526,7 +533,8 @@ class HealChecker:
         ends = {
             key: end.latest.time
             for key, heal in state.fault_heals.items()
-            if (end := heal.fault.end) and end.latest.time < min(unread_since, now - margin)
+            if (end := heal.fault.end) and end.latest.time < unread_since
+            if end.latest.time + convert_seconds(heal.fault.heal_window_seconds) < now - margin
         }
         if not ends:
             return
@@ -535,9 +543,8 @@ class HealChecker:
             if block.start <= last_end:
                 for server in block.servers or (NO_SERVER,):
                     starts[server] = min(block.start, starts.get(server, NEVER))
-        undecided = {
-            heal.fault.id for item in state.closed_blocks for heal in self._list_heals(item)
-        }
+        closed = (block for block in state.closed_blocks if block.start <= last_end)
+        undecided = {heal.fault.id for block in closed for heal in self._list_heals(block)}
         for address in state.violations.watched:
             undecided.update(state.violations.by_address[address].fault_ids)
         decidable = []

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from enum import Enum, auto
 from functools import cached_property
 from operator import itemgetter
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec import Struct, field, structs
 
@@ -21,6 +21,7 @@ from stamphunt.model.fault_log import FaultInterval, FaultTable, FaultUpdate, In
 ServerScope = tuple[int, ...] | None
 
 _ALL_SERVERS = -1
+_MAX_CACHED_SCOPES = 1 << 14
 _MIN_RESOLUTION = NANOSECONDS_PER_SECOND // 2
 _RETENTION_MARGIN = 60 * NANOSECONDS_PER_SECOND
 
@@ -76,8 +77,10 @@ class FaultHistory(Struct, dict=True):
     def apply_update(self, update: FaultUpdate) -> list[FaultInterval]:
         """Return the new and the changed intervals."""
         self.record_instant(update.created_at)
-        self._clear_caches()
+        changed = [*self.table.open_faults.values()]  # their ends follow the watermark
         intervals = self.table.apply_update(update)
+        self._watermarks.clear()
+        self._invalidate_caches([*changed, *intervals])
         for item in intervals:
             index = self.stalls if item.action == STALL_ACTION else self.faults
             for server in [_ALL_SERVERS] if item.servers is None else item.servers:
@@ -87,9 +90,9 @@ class FaultHistory(Struct, dict=True):
         return intervals
 
     def create_copy(self) -> "FaultHistory":
-        """The copy shares only the immutable intervals."""
+        """The copy shares only what is never modified."""
         table = self.table
-        return FaultHistory(
+        copy = FaultHistory(
             structs.replace(
                 table, open_faults={**table.open_faults}, ended_ids={**table.ended_ids}
             ),
@@ -99,13 +102,19 @@ class FaultHistory(Struct, dict=True):
             {**self.epoch_changes},
             self.max_stall_fraction,
         )
+        copy._fault_times.update(self._fault_times)
+        copy._stall_spans.update(self._stall_spans)
+        return copy
 
     def record_instant(self, instant: Instant, change: EpochChange | None = None) -> None:
-        if change:
-            self.epoch_changes.setdefault(change.epoch, change)
-        first, last = self.epochs.get(instant.epoch, (instant.time, instant.time))
+        if change and change.epoch not in self.epoch_changes:
+            self.epoch_changes[change.epoch] = change
+            self._stall_spans.clear()
+        known = self.epochs.get(instant.epoch)
+        first, last = known or (instant.time, instant.time)
         self.epochs[instant.epoch] = min(first, instant.time), max(last, instant.time)
-        if len(self.epochs) > 1:
+        # The last time of the newest epoch is no part of a conversion.
+        if not known or instant.time < first or instant.epoch < max(self.epochs):
             self._stall_spans.clear()
 
     def compute_deadline(
@@ -183,9 +192,11 @@ class FaultHistory(Struct, dict=True):
         return self._convert_time(now, Bound.LATEST) - self._convert_time(origin, Bound.LATEST)
 
     def get_watermark(self, servers: ServerScope) -> int:
-        """Return that of `table`, whose cost grows with the open faults."""
+        """Return that of `table`, without a pass over all open faults."""
         if servers not in self._watermarks:
-            self._watermarks[servers] = self.table.get_watermark(servers)
+            self._watermarks[servers] = self.table.get_watermark(
+                servers, self.iterate_faults(servers)
+            )
         return self._watermarks[servers]
 
     def has_fault_between(self, servers: ServerScope, start: int, end: int) -> bool:
@@ -199,8 +210,7 @@ class FaultHistory(Struct, dict=True):
 
     def remove_expired(self, now: int, window: int) -> None:
         """Forget what cannot affect a deadline at `now` any more. `window` is that of a write."""
-        self._clear_caches()
-        now, longest = self._convert_time(now, Bound.LATEST), window
+        now, longest, removed = self._convert_time(now, Bound.LATEST), window, []
 
         def is_expired(item: FaultInterval, own_window: int) -> bool:
             end = self._convert_time(item.end.latest.time if item.end else NEVER, Bound.LATEST)
@@ -211,12 +221,13 @@ class FaultHistory(Struct, dict=True):
                 own_window = convert_seconds(fault.heal_window_seconds)
                 longest = max(longest, own_window)
                 if is_expired(fault, own_window):
-                    del intervals_by_id[key]
+                    removed.append(intervals_by_id.pop(key))
         for intervals_by_id in self.stalls.values():
             while intervals_by_id and is_expired(
                 intervals_by_id[key := next(iter(intervals_by_id))], longest
             ):
-                del intervals_by_id[key]
+                removed.append(intervals_by_id.pop(key))
+        self._invalidate_caches(removed)
 
     @cached_property
     def _fault_times(self) -> dict[tuple[Bound, ServerScope], list[_FaultTimes]]:
@@ -230,10 +241,9 @@ class FaultHistory(Struct, dict=True):
     def _watermarks(self) -> dict[ServerScope, int]:
         return {}
 
-    def _clear_caches(self) -> None:
-        self._watermarks.clear()
-        self._fault_times.clear()
-        self._stall_spans.clear()
+    def _invalidate_caches(self, changed: list[FaultInterval]) -> None:
+        _remove_scopes(self._stall_spans, [x.servers for x in changed if x.action == STALL_ACTION])
+        _remove_scopes(self._fault_times, [x.servers for x in changed if x.action != STALL_ACTION])
 
     def _list_fault_times(self, bound: Bound, servers: ServerScope) -> list[_FaultTimes]:
         """Return the begin, the end and the window of each fault, ascending."""
@@ -322,6 +332,15 @@ class FaultHistory(Struct, dict=True):
             elif bound == Bound.LATEST:
                 skipped += max(min(time, first) - last, 0)
         return time - skipped
+
+
+def _remove_scopes(cache: dict[tuple[Bound, ServerScope], Any], scopes: list[ServerScope]) -> None:
+    """Remove the entries that have a server of `scopes`."""
+    if None in scopes or len(cache) > _MAX_CACHED_SCOPES:
+        cache.clear()
+    elif servers := {server for scope in scopes for server in scope or ()}:
+        for key in [key for key in cache if key[1] is None or not servers.isdisjoint(key[1])]:
+            del cache[key]
 
 
 def _select_intervals(

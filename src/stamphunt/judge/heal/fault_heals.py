@@ -133,6 +133,10 @@ class FaultHeal(Struct, array_like=True):
         limit = end.earliest.time + window + compute_resolution(window)
         reads = [block.right_reads.get(server, (NEVER, 0)) for server in self.servers]
         was_right = all(first <= limit and last >= end.earliest.time for first, last in reads)
+        if (result == ObligationResult.MET and of.time <= limit) or (
+            was_right and result != ObligationResult.VIOLATED
+        ):
+            return ObligationResult.MET
         last_begin = of.time if result == ObligationResult.MET else limit
         has_later_fault = any(
             item.begin.earliest.time <= last_begin
@@ -140,18 +144,14 @@ class FaultHeal(Struct, array_like=True):
             for item in faults.iterate_faults(block.servers)
             if not item.is_assumed or item.begin.earliest.time <= block.opened_at
         )
-        if (result == ObligationResult.MET and of.time <= limit) or (
-            was_right and result != ObligationResult.VIOLATED
-        ):
-            result = ObligationResult.MET
-        elif has_later_fault:
-            result = ObligationResult.MET if was_right else ObligationResult.SUPERSEDED
+        if has_later_fault:
+            return ObligationResult.MET if was_right else ObligationResult.SUPERSEDED
         return result
 
     def record_result(self, result: ObligationResult, reason: UnobservedReason) -> None:
-        self.worst = select_worse(
-            self.worst, HealResult(AccountName.HEALS, self.fault.id, result, reason)
-        )
+        if not (self.worst and (self.worst.result, self.worst.reason) == (result, reason)):
+            added = HealResult(AccountName.HEALS, self.fault.id, result, reason)
+            self.worst = select_worse(self.worst, added)
 
     def decide_result(self, faults: FaultHistory) -> HealResult | None:
         """Call it when all its blocks are recorded. None means that there was nothing to heal."""

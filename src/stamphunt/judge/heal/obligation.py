@@ -304,10 +304,7 @@ class BlockObligation(Struct, array_like=True):
             return self._create_result(ObligationResult.MET, now)
         elif is_timely or self.is_unfenced:
             return self._create_result(ObligationResult.SUPERSEDED, now)
-        elif (
-            faults.get_watermark(None if self.has_lacked_copy else self.servers) < now
-            and not is_final
-        ):
+        elif self.awaits_watermark(faults) and not is_final:
             return None
         elif self._may_follow_fault(faults, window, now):
             return self._create_result(ObligationResult.SUPERSEDED, now)
@@ -316,6 +313,11 @@ class BlockObligation(Struct, array_like=True):
         elif self.is_overwritten and self.reason == UnobservedReason.NOT_READ:
             self.reason = UnobservedReason.OVERWRITTEN
         return self._create_result(ObligationResult.UNOBSERVED, now)
+
+    def awaits_watermark(self, faults: FaultHistory) -> bool:
+        """Return whether the log may lack a fault that began before it was closed."""
+        scope = None if self.has_lacked_copy else self.servers
+        return not self.wrong_reads and faults.get_watermark(scope) < (self.closed_at or 0)
 
     def _may_follow_fault(self, faults: FaultHistory, window: int, now: int) -> bool:
         """Return whether it was first read while a fault began, and is right by that deadline."""

@@ -25,7 +25,10 @@ from stamphunt.runtime.jit import kernel, subroutine
 
 # An abandoned read stays open in the judge this long, so that most late replies need no replay.
 # Meanwhile the judge keeps every version of its blocks.
-ABANDONED_READ_NANOSECONDS = 30_000_000_000
+ABANDONED_READ_NANOSECONDS = 90_000_000_000
+# A client that is descheduled after reading its clock appends behind its own host's watermark.
+# By up to this long, its write ends at the watermark, as if the client had read its clock then.
+_MAX_UNCORRECTED_NANOSECONDS = 1_000_000_000
 _RUNNING_STATES = (
     OperationState.PLANNED.value,
     OperationState.WRITING.value,
@@ -193,7 +196,9 @@ def apply_write(state: StageArrays, entry: np.void, host: int) -> None:
     _add_end(state, kind, entry, write["begin"] if is_open else 0)
     if kind == RecordKind.WRITE_STARTED.value:
         return
-    _correct_write(state, entry, write, is_unreported)
+    oldest_end = state.totals[0]["watermark"] - _MAX_UNCORRECTED_NANOSECONDS
+    if is_unreported or not oldest_end < entry["end"] < state.hosts[host]["watermark"]:
+        _correct_write(state, entry, write, is_unreported)
     if is_open:
         _close_operation(state, index)
 
