@@ -7,8 +7,10 @@ from types import SimpleNamespace
 import pytest
 
 from stamphunt.filestore.gateway import _GroupRoute, _PendingOperation
-from stamphunt.filestore.messages import Kind, Result, Status, StoreOperation
+from stamphunt.filestore.messages import GroupLeader, Kind, Result, Status, StoreOperation
+from stamphunt.model.scenario import Scenario
 from stamphunt.runtime.latency import AdaptiveTimeout
+from stamphunt.transport.method import RpcError
 from tests.support.simulation.loop import SimulatedLoop
 
 TIMEOUT_SECONDS = 1000
@@ -24,9 +26,10 @@ class Session:
 
 
 def create_route(network=None):
-    spec = SimpleNamespace(layout=SimpleNamespace(block_size=512))
+    spec = SimpleNamespace(layout=SimpleNamespace(block_size=512), scenario=Scenario())
     context = SimpleNamespace(network=network, metadata=None, spec=spec)
-    return _GroupRoute(context, SimpleNamespace(initial_groups=[[0]]), 0, AdaptiveTimeout(1e9))
+    topology = SimpleNamespace(initial_groups=[[0, 1, 2]])
+    return _GroupRoute(context, topology, 0, AdaptiveTimeout(1e9))
 
 
 async def collect_statuses(latencies):
@@ -85,3 +88,20 @@ def test_lost_connection_fails_the_next_write_unless_the_host_was_idle(idle_seco
     connection = SimpleNamespace(is_closed=False, call=execute)
     route, session = create_route(SimpleNamespace(get_connection=get_connection)), Session()
     SimulatedLoop().run_until_complete(write_around_lost_connection())
+
+
+@pytest.mark.parametrize(("failed_count", "expected_load_count"), [(1, 0), (2, 1), (3, 1)])
+def test_metadata_store_is_asked_only_if_several_members_fail(failed_count, expected_load_count):
+    async def call(name, *_):
+        if name < f"server-{failed_count}":
+            raise RpcError("connection refused")
+        return GroupLeader(0, 0)
+
+    async def load_membership(group_index):
+        loaded_groups.append(group_index)
+        return SimpleNamespace(epoch=0, primary=0, list_participants=lambda: [0, 1, 2])
+
+    route, loaded_groups = create_route(SimpleNamespace(call=call)), []
+    route._memberships = SimpleNamespace(load_membership=load_membership)
+    SimulatedLoop().run_until_complete(route._locate_primary(0.1))
+    assert len(loaded_groups) == expected_load_count

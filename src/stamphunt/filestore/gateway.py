@@ -39,7 +39,8 @@ _REPLY_TIMEOUT_SECONDS = 30.0
 _RETRY_TIMEOUT_SECONDS = 5.0  # after this, an operation that must be sent again fails instead
 _MIN_LOCATE_SECONDS = 0.05
 _MAX_LOCATE_SECONDS = 0.5
-_RELOAD_INTERVAL_SECONDS = 0.25
+_MIN_RELOAD_INTERVAL_SECONDS = 0.25
+_MAX_RELOADS_PER_SECOND = 100  # of one group's membership, by all gateways together
 # After the last reply. Otherwise an idle host would get the error long after the fault has healed.
 _WRITE_ERROR_SECONDS = 1.0
 _MAX_BATCH_OPERATIONS = 4096
@@ -73,6 +74,10 @@ class _GroupRoute:
         self._members = topology.initial_groups[group_index]
         self._reload: asyncio.Task[Membership | None] | None = None
         self._reload_time = 0.0
+        host_count = context.spec.scenario.workload.host_count
+        self._reload_interval = max(
+            _MIN_RELOAD_INTERVAL_SECONDS, host_count / _MAX_RELOADS_PER_SECOND
+        )
         self._epoch, self._primary = 0, self._members[0]
         self._connection: Connection | None = None
         self._reply: asyncio.Future[list[Result]] | None = None
@@ -197,7 +202,7 @@ class _GroupRoute:
     async def _locate_primary(self, wait_seconds: float) -> None:
         """Return when a replica knows a later epoch, or after `wait_seconds`."""
         request = GroupLeaderRequest(self._group_index, self._epoch, wait_seconds)
-        has_new_epoch = asyncio.Event()
+        has_new_epoch, failed_members = asyncio.Event(), set()
 
         def observe_leader(leader: GroupLeader) -> None:
             if leader.epoch > self._epoch:
@@ -210,7 +215,10 @@ class _GroupRoute:
         async def query_member(index: int) -> None:
             if leader := await query_server(self._network, index, LOCATE, request):
                 observe_leader(leader)
-            elif membership := await self._reload_membership():  # the replica may have moved
+                return
+            # A primary seals two members, so the others know it unless several are down or moved.
+            failed_members.add(index)
+            if len(failed_members) > 1 and (membership := await self._reload_membership()):
                 observe_leader(GroupLeader(membership.epoch, membership.primary))
 
         queries = [asyncio.create_task(query_member(index)) for index in self._members]
@@ -234,7 +242,7 @@ class _GroupRoute:
         now = time.monotonic()
         if self._reload is None or (self._reload.done() and now > self._reload_time):
             self._reload = asyncio.create_task(load_membership())
-            self._reload_time = now + _RELOAD_INTERVAL_SECONDS
+            self._reload_time = now + self._reload_interval
         return await asyncio.shield(self._reload)
 
 
