@@ -66,6 +66,7 @@ class FaultSimulation:
         self.requests = None  # set it to a list to collect (time, SourceRequests)
         self.recent_writes = {}
         self.heals = {}
+        self.is_load_paused = False
         self._changes = []
         self._statuses = {}
         self._next_tick = 0.0
@@ -102,6 +103,7 @@ class FaultSimulation:
             statuses=self._statuses,
             recent_writes=self.recent_writes,
             heals=self.heals,
+            is_load_paused=self.is_load_paused,
         )
 
     def get_events(self):

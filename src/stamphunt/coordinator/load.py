@@ -69,6 +69,7 @@ class LoadDriver:
             if plan := components.auditor.verification_plan:
                 self._controller.set_first_file(plan.count_read_only_files(elapsed))
             self._controller.set_load(elapsed, is_lagging)
+            components.injector.set_load_paused(is_lagging)
             await asyncio.sleep(_TICK_SECONDS)
             if is_lagging:
                 components.recorder.add_paused_seconds(get_elapsed_seconds() - elapsed)

@@ -91,6 +91,9 @@ class FaultInjector:
         """The generator then ends the faults early that would make verified copies unverified."""
         self._watch.verification = plan
 
+    def set_load_paused(self, is_paused: bool) -> None:
+        self._watch.is_load_paused = is_paused
+
     def needs_longer_load(self) -> bool:
         """Return whether an outage has postponed listed faults beyond the scenario's duration."""
         return not self._schedule.has_reached(self._scenario.duration)

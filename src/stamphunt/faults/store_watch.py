@@ -52,6 +52,7 @@ class StoreWatch:
         self.capabilities: dict[Role, dict[int, ServerCapabilities]] = {r: {} for r in STORE_ROLES}
         self.requests = SourceRequests()
         self.verification: VerificationPlan | None = None
+        self.is_load_paused = False
 
     def get_state(self, phase_seconds: float) -> StoreState:
         now_seconds, placements = self._timeline.get_time(), self._placements
@@ -70,6 +71,7 @@ class StoreWatch:
             recent_writes=self._recent_writes,
             heals=self._get_heals(),
             verification=self.verification,
+            is_load_paused=self.is_load_paused,
         )
 
     async def load_capabilities(self) -> None:

@@ -161,6 +161,15 @@ def test_set_with_a_suspect_copy_gets_no_fault(sets):
     assert simulation.health.get_last_events(sets[0], 1) == []
 
 
+def test_no_sequence_starts_while_the_load_is_paused():
+    spec = create_generator_spec()
+    simulation, generator = FaultSimulation(spec), FaultGenerator(spec, FaultCoverage())
+    simulation.is_load_paused = True
+    assert simulation.run(generator, end_seconds=100).faults == []
+    simulation.is_load_paused = False
+    assert simulation.run(generator).faults
+
+
 def test_steps_have_the_victims_and_the_times_that_their_classes_name(monkeypatch):
     # Half of the stages are random steps, which alone have every victim with every timing.
     monkeypatch.setattr("stamphunt.faults.generator.composer._RANDOM_STEP_WEIGHT", 30)

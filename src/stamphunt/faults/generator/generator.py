@@ -99,7 +99,8 @@ class FaultGenerator:
         if state.now_seconds >= self._next_scan_seconds and state.placement and state.capabilities:
             self._next_scan_seconds = state.now_seconds + _SCAN_INTERVAL_SECONDS
             self._release_sets(state)
-            self._reserve_sets(state, state.placement)
+            if not state.is_load_paused:  # a fault would meet no write, and add to the judges' lag
+                self._reserve_sets(state, state.placement)
         for event in state.health.list_changes(self._health_revision):
             if event.sequence_id in self._running:
                 self._running[event.sequence_id].wake_seconds = -math.inf

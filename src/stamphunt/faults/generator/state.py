@@ -44,6 +44,7 @@ class StoreState:
     recent_writes: Mapping[int, Sequence[int]] = field(default_factory=dict)
     heals: HealsByAction = field(default_factory=dict)  # those that are decided
     verification: VerificationPlan | None = None  # of an incremental audit
+    is_load_paused: bool = False  # because the judges lag
 
 
 @dataclass
