@@ -40,3 +40,19 @@ judge's samples and its observer 15%. After the load they wait for steps that ru
 
 **Question for separate machines.** With the cascade of [timeout-storm.md](timeout-storm.md) fixed, do the judges keep up with 40 sequences, and does
 the run survive the loss of the coordinator's machine, a history node and a client machine? The store's servers waited for 80 cores, so they get 32 more.
+
+Commit 53706aaf, 316 cores, one run: no. The load was paused for 45 of its first 82 s, and 120 of the first 138 heals were unobserved.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The observers wrote more than the slowest judge could apply | The lag stayed at 10 to 20 s for a minute without any load. That judge's host took 37% of its time | A smaller sample, which shrinks with the lag |
+| The generator went on during the pause | Each new fault added observations, and met no write | No sequence starts during a pause |
+| The store's gateways overloaded etcd | Each asked for a group's members four times a second while one member was down. Gateways took 47 cores in place of 18, and etcd 5. Its outage was a fault of all 400 servers | They ask only if two members fail, and less often |
+| Every fault update decided all waiting blocks again | After the loss of a client machine and a history node, that took 36% of the judges' samples. The lag reached 78 s and still rose when the run was ended | A waiting block costs one comparison |
+
+The coordinator's takeover worked.
+
+## With those changes
+
+**Question for separate machines.** The same, with the 12 history nodes of `full-scale` and the incremental audit. If it passes, the
+30-minute run and the run with bugs follow on the same machines.
