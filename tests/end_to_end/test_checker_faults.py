@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from tests.support.namespaces import require_root
-from tests.support.runs import Run, is_alive, wait_until
+from tests.support.runs import Run, is_alive, list_effective_faults, wait_until
 from tests.support.verdicts import (
     SERVER_FAULTS,
     assert_right_verdict,
@@ -86,20 +86,14 @@ def test_verdict_is_right_despite_checker_faults(settings, needs_root, has_bug, 
     assert len(applied) == sum(len(fault["nodes"]) for fault in settings["faults"])
 
 
-def kill_run(run):
-    processes = run.list_processes()
-    run.process.kill()
-    run.process.wait()
-    wait_until(lambda: not any(map(is_alive, processes)))
-
-
 @with_and_without_bug
 def test_run_resumes_after_everything_was_killed(has_bug, tmp_path):
     with start_run(Run(tmp_path), {"faults": SERVER_FAULTS}, has_bug) as run:
+        run.wait_for_status(list_effective_faults)
         wait_until(lambda: list(run.directory.rglob("*filler*")))
-        kill_run(run)
+        run.kill()
         run.start("--resume").wait_for_phase("heal_window")
-        kill_run(run)
+        run.kill()
         assert_right_verdict(run.start("--resume"), has_bug)
     assert list(run.directory.rglob("*filler*")) == []
 
@@ -147,7 +141,7 @@ def test_history_node_returns_with_a_bad_disk(change_disk, has_bug, tmp_path):
 def test_lost_history_is_inconclusive_and_causes_no_finding(tmp_path):
     with Run(tmp_path).start_scenario({"faults": SERVER_FAULTS}) as run:
         run.wait_for_load_seconds(4)
-        kill_run(run)
+        run.kill()
         for directory in run.directory.glob("nodes/checker-*"):
             shutil.rmtree(directory)
         verdict = run.start("--resume").wait_for_verdict("inconclusive")

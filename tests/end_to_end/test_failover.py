@@ -11,7 +11,14 @@ import psutil
 from tests.independent.cluster_harness import send_signal
 from tests.support.etcd import requires_etcd
 from tests.support.machines import Machines
-from tests.support.runs import COMMAND, Run, is_alive, run_command, wait_until
+from tests.support.runs import (
+    COMMAND,
+    Run,
+    is_alive,
+    list_effective_faults,
+    run_command,
+    wait_until,
+)
 from tests.support.unobserved import OVERLOAD, assert_passed_unless_unobserved
 from tests.support.verdicts import RARE_BUG, create_fault
 
@@ -48,14 +55,6 @@ def wait_for_status(machines, predicate):
     return wait_until(get_matching_status)
 
 
-def has_effective_fault(status):
-    """A coordinator that is lost before it saves `block_writes` leaves a fault without effect."""
-    return any(
-        event["planned"] and event["confirmed"] and event["block_writes"]
-        for event in status["faults"]
-    )
-
-
 def wait_for_writes(machines, count):
     """Return once the store has acknowledged `count` further writes."""
     key = "block_writes_acknowledged"
@@ -74,7 +73,7 @@ def test_detached_run_passes_after_its_machine_is_lost_during_a_wipe(tmp_path):
         assert run.process.wait() == 0, run.log_path.read_text()
         pid = int((run.directory / "lock").read_text())
         try:
-            wait_for_status(machines, has_effective_fault)
+            wait_for_status(machines, list_effective_faults)
         finally:
             change_coordinator_address(machines, "delete")
             processes = list_process_tree(pid)

@@ -46,7 +46,7 @@ def get_kinds_by_file(findings):
 def test_defects_that_end_before_the_audit_are_found_through_a_threaded_session(tmp_path):
     environment = install_example_adapter(tmp_path, DEFECTIVE_CLIENT)
     scenario_path, store = tmp_path / "mirror.toml", tmp_path / "mirror"
-    scenario = scenario_path.read_text().replace('"5s"', '"15s"')
+    scenario = scenario_path.read_text().replace('"5s"', '"1h"')
     scenario_path.write_text(scenario + "file_count = 6\nzipf_exponent = 0\nread_fraction = 0.95\n")
     markers = [store / f"exposed-f{index}" for index in range(5)]
     with Run(tmp_path, environment=environment) as run:
@@ -55,7 +55,7 @@ def test_defects_that_end_before_the_audit_are_found_through_a_threaded_session(
         wait_until(lambda: all(path.exists() and path.stat().st_size > 1 for path in markers))
         (store / "defect").unlink()
         assert run.read_status()["phase"] == "load"
-        run.wait_for_verdict("fail")
+        run.finish_load().wait_for_verdict("fail")
     assert get_kinds_by_file(run.read_findings()) == {
         ("f0", "wrong_size"),
         ("f1", "wrong_size"),

@@ -9,7 +9,7 @@ from collections import defaultdict
 import psutil
 import pytest
 
-from tests.support.runs import is_alive, wait_until
+from tests.support.runs import ENDLESS_LOAD, is_alive, wait_until
 from tests.support.timed_store import TimedRun, find_illegal_reads
 
 _VICTIMS = [
@@ -63,14 +63,17 @@ def assert_no_result_is_lost(run, verdict):
 def test_kills_in_random_order_lose_only_running_calls(tmp_path, seed):
     generator = random.Random(seed)
     with TimedRun(tmp_path, uses_threads=False) as run:
-        run.start_scenario({"duration": "15s"}).wait_for_load_seconds(1)
+        run.start_scenario(ENDLESS_LOAD).wait_for_load_seconds(1)
         for prefixes in generator.sample(2 * _VICTIMS, 2 * len(_VICTIMS)):
             processes = select_processes(run, prefixes)
             kill_processes(generator.sample(processes, len(processes)))
             time.sleep(generator.uniform(0, 1))
+        load_seconds = run.read_status()["timings"]["load_seconds"]
         kill_processes([psutil.Process(run.process.pid), *run.list_processes()])
         run.process.wait()
-        verdict = run.start("--resume").wait_for_verdict("pass")
+        verdict = (
+            run.start("--resume").finish_load(max(15, load_seconds + 3)).wait_for_verdict("pass")
+        )
     assert len({call.writer for call in run.read_calls()}) > 4
     assert_no_result_is_lost(run, verdict)
 
@@ -78,7 +81,7 @@ def test_kills_in_random_order_lose_only_running_calls(tmp_path, seed):
 def test_corrupt_reads_during_a_journal_outage_survive_the_death_of_their_host(tmp_path):
     with TimedRun(tmp_path, defect="corrupt_read", uses_threads=False) as run:
         (disarmed := run.store_root / "disarmed").touch()
-        settings = {"duration": "8s", "contract": {"consistency": "linearizable"}}
+        settings = ENDLESS_LOAD | {"contract": {"consistency": "linearizable"}}
         run.start_scenario(settings).wait_for_load_seconds(1)
         wait_until(run.read_calls)
         history_nodes = select_processes(run, ("journal-0", "journal-1", "judge-0", "judge-1"))
@@ -88,7 +91,7 @@ def test_corrupt_reads_during_a_journal_outage_survive_the_death_of_their_host(t
         wait_until(lambda: len(list(run.directory.glob("spools/*/*.payload"))) >= 100)
         disarmed.touch()
         kill_processes(select_processes(run, ("relay-", "client-")) + history_nodes)
-        verdict = run.wait_for_verdict("fail")
+        verdict = run.finish_load(8).wait_for_verdict("fail")
     corrupt_reads = find_illegal_reads(select_finished_calls(run.read_calls()))
     corrupt = {(*read.location, read.stamp) for read in corrupt_reads if read.stamp < 0}
     assert len(corrupt) >= 30

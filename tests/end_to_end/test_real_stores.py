@@ -25,7 +25,7 @@ from tests.support.real_stores import (
     enter_store,
     read_example,
 )
-from tests.support.runs import Run, run_command
+from tests.support.runs import Run, has_enough_writes, run_command
 from tests.support.unobserved import format_test_scenario
 
 BLOCK_SIZE = 4096
@@ -59,19 +59,6 @@ def list_generated_actions(status):
     """Return the actions of the generated faults that have ended, and have met writes."""
     events = [event for event in status["faults"] if event["sequence_id"] and event["end_seconds"]]
     return {event["action"] for event in events if event["confirmed"] and event["block_writes"]}
-
-
-def has_enough_writes(status):
-    """Return whether a load that ends within 10 s meets `verdict.min_load_fraction`.
-
-    Generated outages can cover nearly all of a short load, and the store then blocks its clients.
-    """
-    scenario = status["scenario"]
-    planned_count = scenario["workload"]["block_writes_per_second"] * (
-        status["timings"]["load_seconds"] + 10
-    )
-    min_count = scenario["verdict"]["min_load_fraction"] * planned_count
-    return status["counts"]["block_writes_acknowledged"] >= min_count
 
 
 def verify_changed_byte(directory, path, offset, server, known_blocks=()):
@@ -121,7 +108,8 @@ def test_store_passes_generated_faults_while_it_rebalances(
     with start_example(tmp_path, store_name, "kills", **overrides) as run:
         run.wait_for_load_seconds(15)
         run.wait_for_status(lambda status: list_generated_actions(status) == {"kill", "pause"})
-        run.wait_for_status(has_enough_writes)
+        # Generated outages can cover nearly all of a short load, and they block the clients.
+        run.wait_for_status(lambda status: has_enough_writes(status, margin_seconds=10))
         run_command("finish", run.directory)
         verdict = confirm_compared_run(run)
     assert list_generated_actions(verdict) == {"kill", "pause"}

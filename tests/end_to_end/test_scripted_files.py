@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import signal
 
 import pytest
 
@@ -10,7 +9,7 @@ from benchmarks.scripted_files import get_script_key
 from benchmarks.support.scenarios import read_json_lines
 from stamphunt.filestore.tree.messages import ORPHAN_SUFFIX
 from stamphunt.model.scripted_files import ALL_FILE_OPERATIONS
-from tests.support.runs import Run, is_alive, run_command, wait_until
+from tests.support.runs import Run, run_command
 from tests.support.unobserved import format_test_scenario
 from tests.support.verdicts import create_fault
 
@@ -148,10 +147,7 @@ def test_correct_store_passes_while_the_checker_is_killed_too(tmp_path):
     with Run(tmp_path).start_scenario(REFERENCE | {"duration": "16s", "faults": faults}) as run:
         run.wait_for_load_seconds(11)
         explanation = run_command("explain", run.directory, "s1-0/0.a", 0)
-        processes = run.list_processes()
-        run.process.send_signal(signal.SIGKILL)
-        wait_until(lambda: not any(map(is_alive, processes)))
-        run.process.wait()
+        run.kill()
         verdict = run.start("--resume").wait_for_verdict("pass")
     assert "create 0.a" in explanation.stdout, explanation.stderr
     counts = verdict["counts"]

@@ -11,7 +11,14 @@ from tests.end_to_end.test_failover import count_standby_terms
 from tests.independent.cluster_harness import send_signal
 from tests.support.etcd import requires_etcd
 from tests.support.machines import Machines
-from tests.support.runs import COMMAND, SMALL_SCENARIO, Run, is_alive, wait_until
+from tests.support.runs import (
+    COMMAND,
+    SMALL_SCENARIO,
+    Run,
+    is_alive,
+    list_effective_faults,
+    wait_until,
+)
 
 # A test that waits for events takes as long as the machine needs, so it knows no share of the time.
 UNTIMED_LIMITS = {
@@ -42,17 +49,10 @@ def send_update(run, settings, location=None, prefix=()):
     return result.returncode, result.stdout + result.stderr
 
 
-def count_effective_kills(status):
-    return sum(
-        bool(event["planned"] and event["confirmed"] and event["block_writes"])
-        for event in status["faults"]
-    )
-
-
 def wait_for_changed_load(run, kill_count):
     run.wait_for_status(
         lambda status: (
-            count_effective_kills(status) > kill_count
+            len(list_effective_faults(status)) > kill_count
             and status["sample"]
             and status["sample"]["offered_block_writes_per_second"] > 200
         )
@@ -69,7 +69,8 @@ def test_update_outlasts_a_stop_and_refuses_other_changes(tmp_path):
         assert exit_code == 0 and "duration from 1 h to 2 h" in output, output
         wait_for_changed_load(run, 0)
     # The resumed run starts with this file, and must add to it.
-    kill_count = count_effective_kills(json.loads((run.directory / "status.json").read_text()))
+    status = json.loads((run.directory / "status.json").read_text())
+    kill_count = len(list_effective_faults(status))
     exit_code, output = send_update(run, ENDED)
     assert exit_code == 2 and "is not running" in output, output
     with run.start("--resume"):

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.namespaces import require_root
-from tests.support.runs import Run, is_alive, run_command, wait_until
+from tests.support.runs import ENDLESS_LOAD, Run, list_effective_faults, run_command, wait_until
 
 pytestmark = pytest.mark.slow
 
@@ -49,17 +49,17 @@ def test_killed_run_leaves_nothing_and_resumes_on_its_images(tmp_path):
         {"action": "partition", "at": 1, "nodes": [1], "duration": "forever"},
     ]
     with Run(tmp_path) as run:
-        run.start_scenario({"duration": "6s", "disk_faults": "real", "faults": faults})
+        run.start_scenario(ENDLESS_LOAD | {"disk_faults": "real", "faults": faults})
         run.wait_for_status(lambda status: sum(item["confirmed"] for item in status["faults"]) >= 2)
+        run.wait_for_status(list_effective_faults)
         result = run_command("fault", run.directory, "begin", "server-3")
         assert result.returncode == 0, result.stderr
         assert run_command("fault", run.directory, "end", "server-3").returncode == 0
         assert str(tmp_path) not in Path("/proc/self/mountinfo").read_text()
-        processes = run.list_processes()
-        run.process.kill()
-        run.process.wait()
-        wait_until(lambda: not any(map(is_alive, processes)) and not list_loop_images(tmp_path))
-        run.start("--resume")
+        load_seconds = run.read_status()["timings"]["load_seconds"]
+        run.kill()
+        wait_until(lambda: not list_loop_images(tmp_path))
+        run.start("--resume").finish_load(load_seconds + 4)
         verdict = run.wait_for_verdict("pass")
     assert all(event["end_seconds"] for event in verdict["faults"])
     result = run_command("verify", run.directory)

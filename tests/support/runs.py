@@ -8,6 +8,7 @@ import time
 import psutil
 
 from benchmarks.support.scenarios import merge_settings, read_json_lines
+from stamphunt.model.output_files import FINISH_REQUEST_FILE
 from tests.support.unobserved import (
     OVERLOAD,
     assert_passed_unless_unobserved,
@@ -30,6 +31,8 @@ SMALL_SCENARIO = {
         "block_writes_per_second": 600,
     },
 }
+# For a test that acts during the load, and then calls `Run.finish_load`.
+ENDLESS_LOAD = {"duration": "1h"}
 
 
 def run_command(*arguments):
@@ -42,6 +45,25 @@ def wait_until(predicate, timeout_seconds=180):
         assert time.monotonic() < deadline, f"{predicate} was false for {timeout_seconds} s"
         time.sleep(0.05)
     return value
+
+
+def list_effective_faults(status):
+    """A killed coordinator loses the `block_writes` of its last seconds, so wait for this first."""
+    return [
+        event
+        for event in status["faults"]
+        if event["planned"] and event["confirmed"] and event["block_writes"]
+    ]
+
+
+def has_enough_writes(status, margin_seconds=3):
+    """Return whether a load that ends within `margin_seconds` meets `verdict.min_load_fraction`."""
+    scenario = status["scenario"]
+    planned_count = scenario["workload"]["block_writes_per_second"] * (
+        status["timings"]["load_seconds"] + margin_seconds
+    )
+    min_count = scenario["verdict"]["min_load_fraction"] * planned_count
+    return status["counts"]["block_writes_acknowledged"] >= min_count
 
 
 class Run:
@@ -89,6 +111,20 @@ class Run:
         self.wait_for_status(
             lambda item: item["phase"] and item["timings"]["load_seconds"] >= seconds
         )
+
+    def finish_load(self, min_seconds=0):
+        """End an ENDLESS_LOAD once it has lasted `min_seconds`, and has had enough writes."""
+        self.wait_for_load_seconds(min_seconds)
+        self.wait_for_status(has_enough_writes)
+        (self.directory / FINISH_REQUEST_FILE).touch()
+        return self
+
+    def kill(self):
+        """Send SIGKILL to the command, and wait until its processes have ended."""
+        processes = self.list_processes()
+        self.process.kill()
+        self.process.wait()
+        wait_until(lambda: not any(map(is_alive, processes)))
 
     def list_processes(self):
         return psutil.Process(self.process.pid).children(recursive=True)
