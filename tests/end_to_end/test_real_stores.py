@@ -25,7 +25,7 @@ from tests.support.real_stores import (
     enter_store,
     read_example,
 )
-from tests.support.runs import Run, has_enough_writes, run_command
+from tests.support.runs import Run, has_enough_load, run_command
 from tests.support.unobserved import format_test_scenario
 
 BLOCK_SIZE = 4096
@@ -109,7 +109,7 @@ def test_store_passes_generated_faults_while_it_rebalances(
         run.wait_for_load_seconds(15)
         run.wait_for_status(lambda status: list_generated_actions(status) == {"kill", "pause"})
         # Generated outages can cover nearly all of a short load, and they block the clients.
-        run.wait_for_status(lambda status: has_enough_writes(status, margin_seconds=10))
+        run.wait_for_status(lambda status: has_enough_load(status, margin_seconds=10))
         run_command("finish", run.directory)
         verdict = confirm_compared_run(run)
     assert list_generated_actions(verdict) == {"kill", "pause"}

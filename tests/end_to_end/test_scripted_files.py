@@ -9,7 +9,7 @@ from benchmarks.scripted_files import get_script_key
 from benchmarks.support.scenarios import read_json_lines
 from stamphunt.filestore.tree.messages import ORPHAN_SUFFIX
 from stamphunt.model.scripted_files import ALL_FILE_OPERATIONS
-from tests.support.runs import Run, run_command
+from tests.support.runs import ENDLESS_LOAD, Run, list_effective_faults, run_command
 from tests.support.unobserved import format_test_scenario
 from tests.support.verdicts import create_fault
 
@@ -144,11 +144,14 @@ def test_correct_store_passes_while_the_checker_is_killed_too(tmp_path):
         create_fault("checker", "kill", [0], "3s", "2s"),
         create_fault("coordinator", "kill", [0], "5.5s", "1s"),
     ]
-    with Run(tmp_path).start_scenario(REFERENCE | {"duration": "16s", "faults": faults}) as run:
+    with Run(tmp_path).start_scenario(REFERENCE | ENDLESS_LOAD | {"faults": faults}) as run:
         run.wait_for_load_seconds(11)
+        run.wait_for_status(list_effective_faults)
         explanation = run_command("explain", run.directory, "s1-0/0.a", 0)
+        load_seconds = run.read_status()["timings"]["load_seconds"]
         run.kill()
-        verdict = run.start("--resume").wait_for_verdict("pass")
+        run.start("--resume").wait_for_load_seconds(load_seconds + 4)
+        verdict = run.finish_load().wait_for_verdict("pass")
     assert "create 0.a" in explanation.stdout, explanation.stderr
     counts = verdict["counts"]
     assert counts["file_steps_acknowledged"] > 1000 and counts["file_steps_failed"]

@@ -56,14 +56,17 @@ def list_effective_faults(status):
     ]
 
 
-def has_enough_writes(status, margin_seconds=3):
+def has_enough_load(status, margin_seconds=3):
     """Return whether a load that ends within `margin_seconds` meets `verdict.min_load_fraction`."""
-    scenario = status["scenario"]
-    planned_count = scenario["workload"]["block_writes_per_second"] * (
-        status["timings"]["load_seconds"] + margin_seconds
+    scenario, counts = status["scenario"], status["counts"]
+    seconds = status["timings"]["load_seconds"] + margin_seconds
+    min_seconds = scenario["verdict"]["min_load_fraction"] * seconds
+    workload = scenario["workload"]
+    step_rate = workload["files"]["steps_per_second"] if workload["files"] else 0
+    return (
+        counts["block_writes_acknowledged"] >= min_seconds * workload["block_writes_per_second"]
+        and counts["file_steps_acknowledged"] >= min_seconds * step_rate
     )
-    min_count = scenario["verdict"]["min_load_fraction"] * planned_count
-    return status["counts"]["block_writes_acknowledged"] >= min_count
 
 
 class Run:
@@ -113,9 +116,9 @@ class Run:
         )
 
     def finish_load(self, min_seconds=0):
-        """End an ENDLESS_LOAD once it has lasted `min_seconds`, and has had enough writes."""
+        """End an ENDLESS_LOAD once it has lasted `min_seconds`, and `has_enough_load`."""
         self.wait_for_load_seconds(min_seconds)
-        self.wait_for_status(has_enough_writes)
+        self.wait_for_status(has_enough_load)
         (self.directory / FINISH_REQUEST_FILE).touch()
         return self
 

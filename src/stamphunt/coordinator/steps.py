@@ -78,7 +78,7 @@ class StepRunner:
         self._unfenced_writes = UnfencedWrites(components)
         self._probe_file_audit = ProbeFileAudit(self._context, components.timeline)
         service_monitor = components.watchdog.service_monitor
-        components.auditor.is_checker_unavailable = lambda: bool(service_monitor.wait_description)
+        components.auditor.is_checker_unavailable = service_monitor.is_restarting_timeouts
         self._probe_file_audit.is_checker_unavailable = components.auditor.is_checker_unavailable
         self._closing = ClosingProgress(components, machine.state, session)
         self._audit_started = asyncio.Event()
@@ -246,7 +246,7 @@ class StepRunner:
             case Step.PROBE:
                 errors = [f"{subject}: {error}" for subject, error in self._probes.errors.items()]
                 # The store's time does not run while the probes wait for the checker itself.
-                is_suspended = components.watchdog.service_monitor.wait_description or (
+                is_suspended = components.auditor.is_checker_unavailable() or (
                     is_host_loss_undecided(timeline)
                 )
                 call_count = self._probes.completed_count + self._probe_file_audit.round_count

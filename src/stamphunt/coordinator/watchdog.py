@@ -1,6 +1,7 @@
 """Follows the judges, and notices when the checker's own services stay unavailable."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 
 from stamphunt.coordinator.baseline import ShardStatusReader
@@ -13,6 +14,7 @@ from stamphunt.runtime.context import NodeContext
 _POLL_INTERVAL_SECONDS = 0.25
 _MAX_POLLS_PER_SECOND = 400
 _PING_INTERVAL_SECONDS = 5.0
+_MIN_STABLE_SECONDS = 30.0  # between two outages, which otherwise belong to one series
 _PING_KEY = "coordinator/ping"
 
 
@@ -22,8 +24,19 @@ class ServiceMonitor:
     def __init__(self, timeout: float) -> None:
         self._timeout = timeout
         self._last_error = ""
+        self._get_time = asyncio.get_running_loop().time
+        self._series_begin_time = self._outage_begin_time = self._outage_end_time = -math.inf
         self.wait_description = ""  # empty while the service answers promptly
         self.failure = ""  # set once a service has been unavailable for `timeout`
+
+    def is_restarting_timeouts(self) -> bool:
+        """Return whether a service has an outage that restarts the timeouts of other waits.
+
+        Only the outages within `timeout` of a series' first one do. A service that keeps failing
+        and returning, as a judge on a full disk does, would otherwise keep the run from ending.
+        """
+        is_early = self._outage_begin_time - self._series_begin_time < self._timeout
+        return bool(self.wait_description) and is_early
 
     async def wait_for_service(self, name: str, request: Awaitable[object]) -> None:
         """Count in steps, so that a pause of this process does not use up the timeout."""
@@ -36,6 +49,7 @@ class ServiceMonitor:
                     self.failure = f"the checker's {name} did not answer for {seconds} s{cause}"
                     return
                 if seconds > 1:
+                    self._record_outage()
                     self.wait_description = (
                         f"waiting for the checker's {name} "
                         f"({seconds} of {self._timeout:.0f} s){cause}"
@@ -59,6 +73,14 @@ class ServiceMonitor:
                 await read()
 
         await self.wait_for_service("metadata store", access_store())
+
+    def _record_outage(self) -> None:
+        now = self._get_time()
+        if not self.wait_description:
+            self._outage_begin_time = now
+        if now - self._outage_end_time > _MIN_STABLE_SECONDS:
+            self._series_begin_time = now
+        self._outage_end_time = now
 
 
 class Watchdog:
