@@ -62,7 +62,7 @@ def has_enough_load(status, margin_seconds=3):
     seconds = status["timings"]["load_seconds"] + margin_seconds
     min_seconds = scenario["verdict"]["min_load_fraction"] * seconds
     workload = scenario["workload"]
-    step_rate = workload["files"]["steps_per_second"] if workload["files"] else 0
+    step_rate = workload["files"]["steps_per_second"] if workload.get("files") else 0
     return (
         counts["block_writes_acknowledged"] >= min_seconds * workload["block_writes_per_second"]
         and counts["file_steps_acknowledged"] >= min_seconds * step_rate
