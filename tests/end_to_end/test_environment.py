@@ -1,7 +1,9 @@
 """On a machine that is set up badly, a run ends with a verdict or names the cause."""
 
+import contextlib
 import os
 import signal
+import sqlite3
 import subprocess
 import time
 from pathlib import Path
@@ -10,6 +12,7 @@ import psutil
 import pytest
 
 import stamphunt
+from stamphunt.model.output_files import METADATA_FILE
 from tests.support.command_line import run_stamphunt
 from tests.support.namespaces import enter_namespaces, mount_tmpfs
 from tests.support.runs import SMALL_SCENARIO, Run, is_alive, wait_until
@@ -30,14 +33,25 @@ def test_run_survives_repeated_coordinator_crashes(tmp_path):
         run.wait_for_verdict("pass")
 
 
+@contextlib.contextmanager
+def keep_metadata_log_growing(directory):
+    """SQLite rewinds its log at 4 MB, and then needs no free space. A reader prevents that."""
+    with contextlib.closing(sqlite3.connect(directory / METADATA_FILE)) as database:
+        database.execute("BEGIN")
+        database.execute("SELECT * FROM summary").fetchall()
+        yield
+
+
 @pytest.mark.parametrize("phase", [None, "load", "heal_window"])
 def test_full_output_directory_is_named_without_a_traceback(request, tmp_path, phase):
     if not enter_namespaces(request):
         return
-    with Run(mount_tmpfs(tmp_path / "disk", "1G")) as run:
+    with Run(mount_tmpfs(tmp_path / "disk", "1G")) as run, contextlib.ExitStack() as stack:
         run.log_path = tmp_path / "run.log"
         run.start_scenario({"duration": "5s"})
         if phase:
+            run.wait_for_phase("load")
+            stack.enter_context(keep_metadata_log_growing(run.directory))
             run.wait_for_phase(phase)
         # Space that the run frees is taken too.
         while run.process.poll() is None:
@@ -45,7 +59,9 @@ def test_full_output_directory_is_named_without_a_traceback(request, tmp_path, p
                 subprocess.run(["cat", "/dev/zero"], stdout=filler, stderr=subprocess.DEVNULL)
             time.sleep(0.05)
     output = run.log_path.read_text()
-    assert run.process.returncode in (2, 4), output
+    # The run can use its reserve for the verdict and the reports before the filler takes it.
+    has_verdict = "Verdict: inconclusive" in output and (run.directory / "report.html").exists()
+    assert run.process.returncode in ((3,) if has_verdict else (2, 4)), output
     assert "No space left on device" in output or "disk is full" in output, output  # from SQLite
     assert "Traceback" not in output, output
 

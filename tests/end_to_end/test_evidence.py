@@ -8,8 +8,8 @@ from contextlib import closing
 
 import pytest
 
-from tests.support.degraded_store import create_environment
-from tests.support.runs import Run, run_command
+from tests.support.degraded_store import CORRUPTION_MARKER, create_environment
+from tests.support.runs import ENDLESS_LOAD, Run, run_command, wait_until
 from tests.support.verdicts import create_fault
 
 # The fault is last, so only the closing probes can tell whether the store recovers from it.
@@ -53,12 +53,15 @@ def test_store_that_does_not_serve_is_inconclusive(mode, faults, expected_text, 
 
 def test_corrupt_reads_during_a_journal_outage_at_the_end_of_the_load_are_reported(tmp_path):
     fault = create_fault("checker", "kill", [0, 1], "2.7s", "12s", process="journal")
-    settings = SHORT_RUN | {"target": {"adapter": "degraded"}, "faults": [fault]}
+    settings = SHORT_RUN | ENDLESS_LOAD | {"target": {"adapter": "degraded"}, "faults": [fault]}
     settings["workload"] = {"prefill_fraction": 0}
     environment = create_environment(tmp_path, "corrupt_reads_during_fault")
     with Run(tmp_path, environment=environment).start_scenario(settings) as run:
-        run.wait_for_verdict("fail")
+        wait_until((tmp_path / CORRUPTION_MARKER).exists)
+        verdict = run.request_finish().wait_for_verdict("fail")
     assert {item["kind"] for item in run.read_findings()} == {"corrupt_block"}
+    outage_ends = [event["end_seconds"] for event in verdict["faults"] if event["planned"]]
+    assert verdict["phase_begin_seconds"]["drain"] < min(outage_ends)
 
 
 def test_faults_that_fall_due_in_a_pause_of_the_coordinator_follow_it(tmp_path):

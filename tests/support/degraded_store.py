@@ -13,6 +13,7 @@ from stamphunt.targets.protocol import BlockStatus, Service
 from stamphunt.targets.reference import ReferenceTarget
 from tests.support.plugins import install_adapters
 
+CORRUPTION_MARKER = "corrupted"  # a file in the directory of `create_environment`
 _DIRECTORY_VARIABLE = "STAMPHUNT_TEST_DIRECTORY"
 _MODE_VARIABLE = "STAMPHUNT_TEST_DEGRADATION"
 
@@ -52,6 +53,7 @@ class DegradedTarget(ReferenceTarget):
                     batch.buffer[
                         batch.offsets[index] * self.context.spec.layout.block_size + 99
                     ] ^= 1
+                    Path(os.environ[_DIRECTORY_VARIABLE], CORRUPTION_MARKER).touch()
             on_complete(indexes)
 
         asyncio.get_running_loop().call_later(0.6, complete_requests)

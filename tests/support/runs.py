@@ -119,6 +119,9 @@ class Run:
         """End an ENDLESS_LOAD once it has lasted `min_seconds`, and `has_enough_load`."""
         self.wait_for_load_seconds(min_seconds)
         self.wait_for_status(has_enough_load)
+        return self.request_finish()
+
+    def request_finish(self):
         (self.directory / FINISH_REQUEST_FILE).touch()
         return self
 
