@@ -4,7 +4,7 @@ import bisect
 import errno
 import os
 from pathlib import PurePosixPath
-from typing import Protocol, runtime_checkable
+from typing import Protocol
 
 from stamphunt.model.file_observation import FileObservation, FileObservationKind
 from stamphunt.model.layout import Layout
@@ -17,17 +17,9 @@ class BlockingReader(Protocol):
     def read_into(self, path: str, offset: int, buffer: memoryview) -> int: ...
 
 
-@runtime_checkable
-class SizeReportingClient(Protocol):
-    """An optional method of a BlockingClient."""
-
-    def get_size(self, path: str) -> int:
-        """Return the size that the store states for the file."""
-
-
 def check_file_size(client: BlockingReader, layout: Layout, path: str) -> FileObservation | None:
     """Compare the stated size with `layout.file_size`, and look for bytes past that offset."""
-    size = client.get_size(path) if isinstance(client, SizeReportingClient) else layout.file_size
+    size = client.get_size(path) if hasattr(client, "get_size") else layout.file_size
     if size == layout.file_size:
         size += _count_excess_bytes(client, layout, path)
     if size == layout.file_size:

@@ -53,8 +53,14 @@ class BlockingClient(Protocol):
 
 
 class _QueuedCall(NamedTuple):
+    """It has Python's own types, because a thread that has slept runs NumPy's code slowly."""
+
     batch: IoBatch
     request_index: int
+    address: int
+    is_write: bool
+    data: memoryview
+    statuses: memoryview
     checks_file_size: bool
     on_complete: Callable[[Int64Array], None]
 
@@ -82,9 +88,21 @@ class ThreadedSession:
         self._next_size_check_time = 0.0
 
     def submit(self, batch: IoBatch, on_complete: Callable[[Int64Array], None]) -> None:
-        size_checks = self._select_size_checks(batch)
-        for index in range(len(batch.addresses)):
-            request = _QueuedCall(batch, index, index in size_checks, on_complete)
+        is_write, offsets = batch.is_write.tolist(), batch.offsets.tolist()
+        size_checks = self._select_size_checks(batch, is_write)
+        buffer, statuses, size = batch.buffer.data, batch.statuses.data, self._layout.block_size
+        for index, address in enumerate(batch.addresses.tolist()):
+            first, end = offsets[index], offsets[index + 1]
+            request = _QueuedCall(
+                batch,
+                index,
+                address,
+                is_write[index],
+                buffer[first * size : end * size],
+                statuses[first:end],
+                index in size_checks,
+                on_complete,
+            )
             self._pool.start_call(partial(self._execute_request, request), request)
 
     async def fence_write(self, address: int, block_count: int, sequence: int) -> bool:
@@ -98,9 +116,9 @@ class ThreadedSession:
         self._pool.close()
         threading.Thread(target=close_client, daemon=True).start()
 
-    def _select_size_checks(self, batch: IoBatch) -> set[int]:
+    def _select_size_checks(self, batch: IoBatch, is_write: list[bool]) -> set[int]:
         """Return the indexes of the reads for which the size of their file is checked."""
-        reads = [index for index, is_write in enumerate(batch.is_write.tolist()) if not is_write]
+        reads = [index for index in range(len(is_write)) if not is_write[index]]
         if batch.checks_file_sizes:
             file_indexes, _ = split_address(batch.addresses[reads])
             return set(dict(zip(file_indexes.tolist(), reads, strict=True)).values())
@@ -116,7 +134,7 @@ class ThreadedSession:
 
     def _execute_request(self, request: _QueuedCall) -> None:
         batch, index = request.batch, request.request_index
-        file_index, block = split_address(int(batch.addresses[index]))
+        file_index, block = split_address(request.address)
         path, offset = self._layout.get_path(file_index), block * self._layout.block_size
         # The load checks first: a kill during a slow check would lose the bytes of a finished read.
         is_early_check = request.checks_file_size and not batch.checks_file_sizes
@@ -124,7 +142,7 @@ class ThreadedSession:
         try:
             observation = self._transfer_blocks(request, path, offset) or observation
         except Exception as error:
-            operation = "write" if batch.is_write[index] else "read"
+            operation = "write" if request.is_write else "read"
             self._log_error(f"{operation} of {path} at offset {offset}", error)
             if is_missing_file_error(error, path):
                 observation = FileObservation(FileObservationKind.MISSING_FILE)
@@ -153,12 +171,9 @@ class ThreadedSession:
         self, request: _QueuedCall, path: str, offset: int
     ) -> FileObservation | None:
         """Set the request's statuses and times, also if the client raises an exception."""
-        batch, index = request.batch, request.request_index
+        index, data, statuses = request.request_index, request.data, request.statuses
         block_size = self._layout.block_size
-        first, end = batch.offsets[index : index + 2].tolist()
-        data = batch.buffer[first * block_size : end * block_size].data
-        statuses = batch.statuses[first:end]
-        transfer = self._client.write if batch.is_write[index] else self._client.read_into
+        transfer = self._client.write if request.is_write else self._client.read_into
         position = max_position = byte_count = 0  # bytes
         repeated_position = -1
         issued_at = completed_at = 0
@@ -186,13 +201,13 @@ class ThreadedSession:
                     position = repeated_position = block_start
         except WriteRefusedError:
             # A partly written block stays UNKNOWN.
-            statuses[-(-max_position // block_size) :] = BlockStatus.REFUSED
+            _fill_statuses(statuses[-(-max_position // block_size) :], BlockStatus.REFUSED)
             return None
         finally:
-            statuses[: position // block_size] = BlockStatus.OK
+            _fill_statuses(statuses[: position // block_size], BlockStatus.OK)
             if isinstance(times := request.on_complete, TimedCompletion):
                 times.issued_at[index], times.completed_at[index] = issued_at, completed_at
-        if byte_count == 0 and not batch.is_write[index]:
+        if byte_count == 0 and not request.is_write:
             return FileObservation(FileObservationKind.END_OF_FILE, offset + position)
         return None
 
@@ -201,8 +216,12 @@ class ThreadedSession:
     ) -> None:
         """Block until the batch's handler has recorded `data`, from byte `position` of a read."""
         batch, index = request.batch, request.request_index
-        if batch.on_short_reply and not batch.is_write[index]:
+        if batch.on_short_reply and not request.is_write:
             block, start = divmod(position, self._layout.block_size)
-            address = batch.addresses.item(index) + block
+            address = request.address + block
             reply = ShortReply(index, address, start, bytes(data), *times)
             asyncio.run_coroutine_threadsafe(batch.on_short_reply(reply), self._loop).result()
+
+
+def _fill_statuses(statuses: memoryview, status: BlockStatus) -> None:
+    statuses[:] = bytes([status]) * len(statuses)
