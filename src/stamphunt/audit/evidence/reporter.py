@@ -41,7 +41,7 @@ from stamphunt.model.findings import (
     Stamp,
     classify_content,
 )
-from stamphunt.model.layout import FILE_SHIFT, split_address
+from stamphunt.model.layout import FILE_SHIFT, Layout, split_address
 from stamphunt.model.run import RunSpec
 from stamphunt.model.timeline import FaultView
 from stamphunt.stamp.blocks import describe_sectors, find_first_wrong_byte
@@ -66,6 +66,13 @@ class _Evidence:
     summary: str = ""  # instead of the one that the kind implies
     heal_seconds: float | None = None  # makes the findings `late_heal`
     listed_servers: Servers = ()  # only if a silent or moving peer limited the comparison
+    positions: dict[int, int] | None = None  # by address, of blocks that were not read together
+
+    def get_position(self, layout: Layout, address: int) -> int:
+        """Return the position after the block's read. A later write explains nothing about it."""
+        if self.positions:
+            return self.positions[address]
+        return self.observation.end_positions[layout.get_shard(address)]
 
     def list_expected_stamps(self, index: int) -> list[int]:
         """The contents of the replicas survive the truncation of a long list."""
@@ -210,6 +217,7 @@ class Reporter:
         is_wrong: BoolArray,
         heal_seconds: float | None = None,
         listed_servers: Servers = (),
+        positions: dict[int, int] | None = None,
     ) -> None:
         """Report one finding for each distinct wrong content of a block.
 
@@ -230,6 +238,7 @@ class Reporter:
             is_wrong,
             heal_seconds=heal_seconds,
             listed_servers=listed_servers,
+            positions=positions,
         )
         stale_codes = np.where(
             is_wrong.all(axis=0) & ~is_legal.any(axis=0) & (not listed_servers),
@@ -338,7 +347,7 @@ class Reporter:
                 address,
                 content,
                 evidence.list_expected_stamps(index),
-                observation.end_positions[self._layout.get_shard(address)],
+                evidence.get_position(self._layout, address),
             )
             for index, address, content in zip(
                 indexes[rows].tolist(),
@@ -394,7 +403,7 @@ class Reporter:
         if kind == FindingKind.REPLICA_MISMATCH and evidence.listed_servers:
             finding.may_be_lost = not evidence.is_correct[:, index].any()
         finding.summary = evidence.summary
-        finding.position = observation.end_positions[layout.get_shard(address)]
+        finding.position = evidence.get_position(layout, address)
         finding.found_bytes, finding.found_stamps = data, describe_sectors(data, layout, address)
         if data:
             finding.first_wrong_byte = find_first_wrong_byte(layout, address, data, others)

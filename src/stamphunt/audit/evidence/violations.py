@@ -33,6 +33,7 @@ async def report_wrong_copies(
             np.array([[server in item.wrong_servers for item in group] for server in servers]),
             None if duration is None else duration / NANOSECONDS_PER_SECOND,
             () if servers == listed else listed,
+            {item.found.address: item.position for item in group},
         )
 
 
