@@ -82,8 +82,9 @@ def test_crash_after_a_finding_repeats_no_read(tmp_path, subject, is_waived):
     assert baseline.report.finding_count and len(expected) == len(WORK)
     site = min(site for site in baseline.site_counts if site.step == "WRITE_VERDICT")
     case = case._replace(site_faults=(SiteFault(site, 1, "crash_coordinator"),))
-    result, counts = run_and_count_work(case, tmp_path / "crash", outcome)
+    result, _ = run_and_count_work(case, tmp_path / "crash", outcome)
     assert len(result.injections) == 1
-    assert counts == expected
+    successor_log = next(tmp_path.glob("crash/*/log")).read_text().split("step WRITE_VERDICT")[1]
+    assert "step PROBE" in successor_log and "work of" not in successor_log
     assert result.report.finding_count == baseline.report.finding_count
     assert {item.outcome for item in result.follow_ups.values()} == {outcome}, result.follow_ups
