@@ -9,8 +9,9 @@ import subprocess
 import pytest
 
 from stamphunt.targets.cephfs.cluster import FileLayout, Pool, advance_osd_map, query_osd_map
+from stamphunt.targets.cephfs.monitor import MonitorConnection
 from stamphunt.targets.cephfs.objects import ObjectReader
-from stamphunt.targets.cephfs.target import locate_object
+from stamphunt.targets.cephfs.target import locate_objects
 from stamphunt.targets.protocol import ReplicaUnavailableError, allocate_buffer
 from stamphunt.targets.store_queries import run_program
 from tests.independent.real_stores.test_gluster_absent_files import run_scenario
@@ -48,7 +49,8 @@ def test_objects_are_located_and_read_as_ceph_has_them(request):
     osd_map = query_osd_map()
     for namespace, length in [("", 11), ("", 12), ("", 20), ("", 23), ("", 24), ("a_1.b", 20)]:
         name = f"{length:0{length}}"
-        location = locate_object(osd_map, FileLayout(4 << 20, 1, "odd", namespace), name)
+        layout = FileLayout(4 << 20, 1, "odd", namespace)
+        _, location = locate_objects(osd_map, layout, ["another.length", name])
         arguments = ["odd", name, *filter(None, [namespace]), "--format=json"]
         expected = json.loads(run_program("ceph", "osd", "map", *arguments))
         assert location.key.startswith(f"{expected['pgid']}_head/")
@@ -66,10 +68,13 @@ def test_objects_are_located_and_read_as_ceph_has_them(request):
     before = asyncio.run(advance_osd_map(None))
     for size in ("2", "3"):  # the groups of this pool lose a server, and get it back
         run_program("ceph", "osd", "pool", "set", "odd", "size", size)
-    after = asyncio.run(advance_osd_map(before))
+    after = asyncio.run(advance_osd_map(before, MonitorConnection(osd_map.cluster_id)))
     moved = [group for group, version in after.versions.items() if version > before.versions[group]]
     prefix = f"{after.pools['odd'].pool_id}."
     assert moved == [group for group in after.versions if group.startswith(prefix)]
+
+    with pytest.raises(OSError, match=f"reaches cluster {osd_map.cluster_id}, not other"):
+        MonitorConnection("other")
 
     call_store("hook_kill", 1)
     with pytest.raises(ReplicaUnavailableError):

@@ -1,4 +1,4 @@
-"""Reads the OSD map with the programs `ceph` and `osdmaptool`, and file layouts from a mount.
+"""Fetches the OSD map and decodes it with `osdmaptool`, and reads file layouts from a mount.
 
 `ceph` finds the cluster by itself, through CEPH_CONF and CEPH_ARGS or /etc/ceph.
 """
@@ -8,13 +8,13 @@ import os
 import re
 import tempfile
 from dataclasses import dataclass, field, replace
-from functools import lru_cache
+from functools import lru_cache, partial
 from pathlib import Path
 
+from stamphunt.targets.cephfs.monitor import TIMEOUT_SECONDS, MonitorConnection
 from stamphunt.targets.store_queries import query_in_threads, run_program
 from stamphunt.targets.threaded import run_in_thread
 
-_CONNECT_TIMEOUT_SECONDS = 20
 _MAX_SKIPPED_EPOCHS = 16
 _MAP_HEADER = re.compile(r"^epoch (\d+)\nfsid (\S+)$", re.M)
 _POOL_LINE = re.compile(
@@ -61,25 +61,30 @@ class FileLayout:
         return self.stripe_count == 1 and bool(re.fullmatch(r"[\w.-]*", self.namespace, re.ASCII))
 
 
-def query_osd_map(epoch: int = 0) -> OsdMap:
+def query_osd_map(epoch: int = 0, monitor: MonitorConnection | None = None) -> OsdMap:
     """Get a map from a monitor, by default the current one. The manager's `pg dump` would lag."""
+    if monitor:
+        return _decode_osd_map(monitor.fetch_osd_map(epoch))
     with tempfile.TemporaryDirectory(prefix="stamphunt-") as directory:
         path = Path(directory, "osdmap")
         _run_ceph("osd", "getmap", *([str(epoch)] if epoch else []), "--out-file", str(path))
         return _decode_osd_map(path.read_bytes())
 
 
-async def advance_osd_map(previous: OsdMap | None) -> OsdMap:
+async def advance_osd_map(
+    previous: OsdMap | None, monitor: MonitorConnection | None = None
+) -> OsdMap:
     """Return the current map with `versions`, which follow every epoch since `previous`.
 
     Ceph commonly changes an acting set and changes it back, as with `pg_temp` during a backfill.
     """
-    current = await run_in_thread(query_osd_map)
+    query = partial(query_osd_map, monitor=monitor)
+    current = await run_in_thread(query)
     if previous and previous.epoch == current.epoch:
         return previous
     epochs = range(previous.epoch + 1 if previous else current.epoch, current.epoch)
     skipped = await query_in_threads(
-        query_osd_map, epochs if len(epochs) <= _MAX_SKIPPED_EPOCHS else []
+        query, epochs if len(epochs) <= _MAX_SKIPPED_EPOCHS else []
     )
     versions = dict.fromkeys(current.acting_sets, current.epoch)
     if previous and len(skipped) == len(epochs):
@@ -160,4 +165,4 @@ def _parse_layout(attribute: bytes) -> FileLayout:
 
 
 def _run_ceph(*arguments: str) -> str:
-    return run_program("ceph", "--connect-timeout", str(_CONNECT_TIMEOUT_SECONDS), *arguments)
+    return run_program("ceph", "--connect-timeout", str(TIMEOUT_SECONDS), *arguments)

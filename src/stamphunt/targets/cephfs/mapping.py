@@ -1,29 +1,42 @@
-"""Computes the placement group of an object, as every Ceph client does."""
+"""Computes the placement groups of objects, as every Ceph client does."""
 
-import struct
+from collections.abc import Sequence
 
-_WORD_MASK = 0xFFFFFFFF
+import numpy as np
+
+from stamphunt.model.arrays import Int64Array
+
 _INITIAL_WORD = 0x9E3779B9
 _LEFT_SHIFTS = (-13, 8, -13, -12, 16, -5, -3, 10, -15)  # negative: to the right
+_ROUND_BYTES = 12
+_REVERSED_BYTES = np.array([int(f"{byte:08b}"[::-1], 2) for byte in range(256)], np.uint8)
 
 
-def hash_object_name(namespace: str, name: str) -> int:
-    """Return Bob Jenkins's 1996 hash ("lookup2"), which Ceph calls rjenkins."""
-    data = (f"{namespace}\x1f{name}" if namespace else name).encode()
-    *groups, (first, second, third) = struct.iter_unpack("<3I", data + bytes(12 - len(data) % 12))
-    groups.append((first, second, (third << 8) + len(data)))
-    state = _INITIAL_WORD, _INITIAL_WORD, 0
-    for group in groups:
-        oldest, middle, newest = (sum(pair) & _WORD_MASK for pair in zip(state, group, strict=True))
-        for shift in _LEFT_SHIFTS:
-            shifted = newest << shift if shift > 0 else newest >> -shift
-            word = ((oldest - middle - newest) ^ shifted) & _WORD_MASK
-            oldest, middle, newest = middle, newest, word
-        state = oldest, middle, newest
-    return newest
+def hash_object_names(namespace: str, names: Sequence[str]) -> Int64Array:
+    """Return Bob Jenkins's 1996 hash ("lookup2"), which Ceph calls rjenkins. Names are ASCII."""
+    texts = np.array([f"{namespace}\x1f{name}" for name in names] if namespace else names, "S")
+    lengths, hashes = np.char.str_len(texts), np.zeros(len(names), np.int64)
+    for length in np.unique(lengths).tolist():
+        round_count, is_selected = length // _ROUND_BYTES + 1, lengths == length
+        padded = texts[is_selected].astype(f"S{round_count * _ROUND_BYTES}")
+        rounds = padded.view("<u4").reshape(-1, round_count, 3).transpose(1, 2, 0)
+        rounds[-1, 2] = (rounds[-1, 2] << 8) + length
+        state = np.array([[_INITIAL_WORD], [_INITIAL_WORD], [0]], np.uint32)
+        for words in rounds:
+            oldest, middle, newest = state + words
+            for shift in _LEFT_SHIFTS:
+                shifted = newest << shift if shift > 0 else newest >> -shift
+                oldest, middle, newest = middle, newest, (oldest - middle - newest) ^ shifted
+            state = np.array([oldest, middle, newest])
+        hashes[is_selected] = state[2]
+    return hashes
 
 
-def compute_placement_group(name_hash: int, group_count: int) -> int:
-    """Take the low bits of the hash, and one bit fewer where that group does not exist yet."""
+def compute_placement_groups(hashes: Int64Array, group_count: int) -> Int64Array:
+    """Take the low bits of a hash, and one bit fewer where that group does not exist yet."""
     mask = (1 << (group_count - 1).bit_length()) - 1
-    return name_hash & mask if name_hash & mask < group_count else name_hash & mask >> 1
+    return np.where(hashes & mask < group_count, hashes & mask, hashes & mask >> 1)
+
+
+def reverse_hash_bits(hashes: Int64Array) -> Int64Array:
+    return _REVERSED_BYTES[hashes.astype(">u4").view(np.uint8)].view("<u4").astype(np.int64)

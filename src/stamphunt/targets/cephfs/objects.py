@@ -27,12 +27,6 @@ _STATX_SIZE_OFFSET = 40  # of `stx_size`
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
-def format_object_key(pool_id: int, group: str, name_hash: int, namespace: str, name: str) -> str:
-    """Return the directory of an object in the view. It has the hash with its bits reversed."""
-    reversed_hash = int(f"{name_hash:032b}"[::-1], 2)
-    return f"{group}_head/all/#{pool_id}:{reversed_hash:08x}:{namespace}::{name}:head#"
-
-
 class ObjectFile:
     """Transfers only the range of the first read, and the whole object if there is another."""
 

@@ -1,5 +1,6 @@
 """An extent is a RADOS object, and its servers are the acting set of its placement group."""
 
+import logging
 import re
 from collections.abc import Sequence
 from pathlib import Path
@@ -20,14 +21,17 @@ from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.shared_call import SharedCall
 from stamphunt.targets.cephfs import cluster
 from stamphunt.targets.cephfs.cluster import FileLayout, OsdMap
-from stamphunt.targets.cephfs.mapping import compute_placement_group, hash_object_name
-from stamphunt.targets.cephfs.objects import ObjectReader, format_object_key
+from stamphunt.targets.cephfs.mapping import compute_placement_groups, hash_object_names, reverse_hash_bits
+from stamphunt.targets.cephfs.monitor import MonitorConnection
+from stamphunt.targets.cephfs.objects import ObjectReader
 from stamphunt.targets.directory import require_own_directory
 from stamphunt.targets.extents import ExtentTarget
 from stamphunt.targets.mounted import AbsolutePath, MountClientTarget, MountOptions
 from stamphunt.targets.registry import get_options
 from stamphunt.targets.store_queries import query_in_threads, select_deleted
 from stamphunt.targets.threaded import run_in_thread
+
+logger = logging.getLogger(__name__)
 
 # mon_osd_down_out_interval, 600 s by default, and a minute to recover.
 _HEAL_WINDOW_SECONDS = 660.0
@@ -46,6 +50,7 @@ class CephFsTarget(ExtentTarget, MountClientTarget):
         super().__init__(context)
         self._query_osd_map = SharedCall(self._advance_osd_map)
         self._osd_map: OsdMap | None = None
+        self._monitor: MonitorConnection | None = None
         # A file keeps its layout and its inode number, so later queries need no metadata server.
         self._layout: FileLayout | None = None
         self._inodes: dict[int, int] = {}  # by file index
@@ -88,17 +93,22 @@ class CephFsTarget(ExtentTarget, MountClientTarget):
 
     async def locate_extents(self, extents: Sequence[ExtentId]) -> list[ExtentLocation]:
         get_path = self.context.spec.layout.get_path
-        new_files = {extent.file_index for extent in extents} - self._inodes.keys()
+        file_indexes = {extent.file_index for extent in extents}
+        new_files = file_indexes - self._inodes.keys()
         mount = await self.select_query_mount() if new_files else Path()
         paths = {index: mount / get_path(index) for index in new_files}
         self._inodes |= await query_in_threads(lambda index: paths[index].stat().st_ino, paths)
-        deleted = await select_deleted(paths[index] for index in new_files - self._inodes.keys())
+        failed_files = new_files - self._inodes.keys()
+        deleted = await select_deleted(paths[index] for index in failed_files)
         layout, osd_map = await self._get_layout(), await self._query_osd_map()
+        inodes = {index: self._inodes[index] for index in file_indexes - failed_files}
+        names = [f"{inodes[file]:x}.{index:08x}" for file, index in extents if file in inodes]
+        locations = iter(locate_objects(osd_map, layout, names))
         return [
-            locate_object(osd_map, layout, f"{self._inodes[file_index]:x}.{object_index:08x}")
-            if file_index in self._inodes
+            next(locations)
+            if file_index in inodes
             else (LOST_EXTENT if paths[file_index] in deleted else UNKNOWN_EXTENT)
-            for file_index, object_index in extents
+            for file_index, _ in extents
         ]
 
     async def locate_file(self, path: str) -> FileLocation | None:
@@ -124,7 +134,7 @@ class CephFsTarget(ExtentTarget, MountClientTarget):
             self._resolved_layouts[stored_layout] = layout
         if not (layout.has_plain_objects and osd_map.pools[layout.pool].has_plain_copies):
             raise OSError(f"the adapter cannot compare the replicas of {path}, which has {layout}")
-        return [locate_object(osd_map, layout, f"{inode:x}.{index:08x}") for index in indexes]
+        return locate_objects(osd_map, layout, [f"{inode:x}.{index:08x}" for index in indexes])
 
     def open_server(self, server_name: str) -> ObjectReader:
         return ObjectReader(
@@ -143,32 +153,48 @@ class CephFsTarget(ExtentTarget, MountClientTarget):
         return await run_in_thread(lambda: cluster.query_osd_host(server_name))
 
     async def _advance_osd_map(self) -> OsdMap:
-        self._osd_map = await cluster.advance_osd_map(self._osd_map)
+        if self._monitor is None:
+            mount = await self.select_query_mount()
+            try:
+                self._monitor = await run_in_thread(
+                    lambda: MonitorConnection(cluster.read_cluster_id(mount))
+                )
+            except OSError as error:
+                logger.warning("the placement query starts the program ceph: %s", error)
+        try:
+            self._osd_map = await cluster.advance_osd_map(self._osd_map, self._monitor)
+        except OSError:
+            self._monitor = None  # after a partition, TCP's backoff would delay further queries
+            raise
         return self._osd_map
 
     async def _get_layout(self) -> FileLayout:
         if self._layout is None:
             layout = self.context.spec.layout
             path = await self.select_query_mount() / layout.get_path(layout.file_count)
-            self._layout = await run_in_thread(
-                lambda: cluster.resolve_pool(
-                    cluster.read_file_layout(path), cluster.query_osd_map()
-                )
-            )
+            stored_layout = await run_in_thread(lambda: cluster.read_file_layout(path))
+            osd_map = await self._query_osd_map()
+            self._layout = await run_in_thread(lambda: cluster.resolve_pool(stored_layout, osd_map))
         return self._layout
 
 
-def locate_object(osd_map: OsdMap, layout: FileLayout, name: str) -> ExtentLocation:
-    pool, name_hash = osd_map.pools[layout.pool], hash_object_name(layout.namespace, name)
-    group = f"{pool.pool_id}.{compute_placement_group(name_hash, pool.pg_num):x}"
-    if (servers := osd_map.acting_sets.get(group)) is None:  # its line was not recognized
-        return UNKNOWN_EXTENT
-    return ExtentLocation(
-        servers,
-        ExtentState.PLACED if servers else ExtentState.LOST,
-        format_object_key(pool.pool_id, group, name_hash, layout.namespace, name),
-        osd_map.versions.get(group, 0),
-    )
+def locate_objects(osd_map: OsdMap, layout: FileLayout, names: Sequence[str]) -> list[ExtentLocation]:
+    """A key is the directory of the object in an OSD's FUSE view."""
+    pool, hashes = osd_map.pools[layout.pool], hash_object_names(layout.namespace, names)
+    numbers = compute_placement_groups(hashes, pool.pg_num).tolist()
+
+    def locate_object(number: int, reversed_hash: int, name: str) -> ExtentLocation:
+        group = f"{pool.pool_id}.{number:x}"
+        if (servers := osd_map.acting_sets.get(group)) is None:  # its line was not recognized
+            return UNKNOWN_EXTENT
+        return ExtentLocation(
+            servers,
+            ExtentState.PLACED if servers else ExtentState.LOST,
+            f"{group}_head/all/#{pool.pool_id}:{reversed_hash:08x}:{layout.namespace}::{name}:head#",
+            osd_map.versions.get(group, 0),
+        )
+
+    return list(map(locate_object, numbers, reverse_hash_bits(hashes).tolist(), names))
 
 
 def _require_osd_map(scenario: Scenario) -> OsdMap:
