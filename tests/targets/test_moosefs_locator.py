@@ -145,6 +145,21 @@ def test_known_chunk_beyond_a_truncation_is_a_hole(master):
     assert master.locate_chunks().keys() == {7}
 
 
+def test_holes_are_asked_only_if_a_chunk_is_not_expected(master):
+    def list_chunks(expected):
+        master.asked_indexes.clear()
+        path = master.mount / "file"
+        return asyncio.run(master.locator.list_chunks(master.mount, {path: expected})).get(path)
+
+    master.set_chunk(7, 26)
+    master.set_chunk(1500, 27, statuses=[])
+    assert list_chunks([7, 8, 1500]) == [7, 1500]
+    assert set(master.asked_indexes) == {7, 8, 1500}
+    assert list_chunks([7, 8]) == [7, 1500]
+    master.chunks[9] = None
+    assert list_chunks([7, 8]) is None
+
+
 @pytest.mark.slow
 def test_locations_equal_those_of_mfsfileinfo(request):
     if not enter_store(request, "moosefs", SERVER_COUNT=3):

@@ -221,11 +221,9 @@ def serve_replica_probe(context: NodeContext, target: Target) -> None:
         assert isinstance(target, ExtentTarget)
         return await run_in_thread(lambda: target.inspect_copies(*request))
 
-    async def list_extent_indexes(
-        request: tuple[str, protocol.ExtentRanges],
-    ) -> protocol.ExtentIndexes:
+    async def list_extent_indexes(request: protocol.ListingRequest) -> protocol.ExtentListing:
         assert isinstance(target, ExtentTarget)
-        return await run_in_thread(lambda: target.list_extent_indexes(*request))
+        return await run_in_thread(lambda: target.list_extent_indexes(request))
 
     async def scan_copies(scan: ProbeFileScan) -> ProbeFileScanResult:
         if isinstance(target, ExtentTarget):

@@ -18,9 +18,6 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-ExtentRanges = dict[str, tuple[int, int]]  # the first and the last extent index, by file ID
-ExtentIndexes = dict[str, list[int]]  # by file ID
-
 PROBE_WRITER = WRITER_LIMIT - 1
 # All route probes write equal bytes, so a concurrent or late one cannot explain any other content.
 ROUTE_PROBE_STAMP = make_stamp(PROBE_WRITER, 0)
@@ -86,6 +83,19 @@ class CopyStatus(Struct, array_like=True):
     link: str = ""  # where the server says that the data is instead
 
 
+class ListingRequest(Struct, array_like=True):
+    server_name: str
+    ranges: dict[str, list[tuple[int, int]]]  # the first and the last extent index, by file ID
+    inspects_copies: bool  # without it, `placeholders` is empty
+
+
+class ExtentListing(Struct, array_like=True):
+    """The indexes of a server's extents, by file ID."""
+
+    copies: dict[str, list[int]]
+    placeholders: dict[str, list[int]]  # the others, for which `CopyStatus.holds_data` is false
+
+
 class BlockContent(Struct):
     content: int  # a content ID
     data: bytes = b""  # only of invalid content
@@ -135,9 +145,9 @@ SCAN_PROBE_FILE: Method[ProbeFileScan, Reply[ProbeFileScanResult]] = _declare_me
 INSPECT_COPIES: Method[tuple[str, list[str]], Reply[list[CopyStatus | None]]] = _declare_method(
     "inspect_copies", tuple[str, list[str]], list[CopyStatus | None]
 )
-# Served by `scanner-N`: `ExtentTarget.list_extent_indexes` for (server name, ranges).
-LIST_EXTENT_INDEXES: Method[tuple[str, ExtentRanges], Reply[ExtentIndexes]] = _declare_method(
-    "list_extent_indexes", tuple[str, ExtentRanges], ExtentIndexes
+# Served by `scanner-N`: `ExtentTarget.list_extent_indexes`.
+LIST_EXTENT_INDEXES: Method[ListingRequest, Reply[ExtentListing]] = _declare_method(
+    "list_extent_indexes", ListingRequest, ExtentListing
 )
 # Served by `scanner-N`: `ExtentTarget.read_extent_size` for (server name, path).
 READ_EXTENT_SIZE: Method[tuple[str, str], Reply[int]] = _declare_method(

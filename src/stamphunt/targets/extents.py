@@ -1,14 +1,15 @@
 """The adapter protocol for stores that place and move each extent by itself."""
 
+import contextlib
 from abc import abstractmethod
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from functools import cached_property
 from typing import NamedTuple, Protocol, cast, runtime_checkable
 
 from stamphunt.model.placement import ExtentId, ExtentLocation, ExtentState, Placement
 from stamphunt.model.scripted_files import FileLocation
 from stamphunt.model.stored_attributes import StoredAttributes
-from stamphunt.targets.control_protocol import CopyStatus, ExtentIndexes, ExtentRanges
+from stamphunt.targets.control_protocol import CopyStatus, ExtentListing, ListingRequest
 from stamphunt.targets.protocol import (
     CachedReplicaReader,
     ReplicaFile,
@@ -19,6 +20,9 @@ from stamphunt.targets.protocol import (
 from stamphunt.targets.server_registry import ServerRegistry
 
 EXTENTS_PER_QUERY = 4096
+
+# Takes a scripted file's path and its extent size. Returns ascending indexes of extents, without 0.
+SelectIndexes = Callable[[str, int], Sequence[int]]
 
 
 @runtime_checkable
@@ -81,6 +85,20 @@ class RangeValidator(Protocol):
 
     def iterate_rejected_ranges(self, key: str, is_cached: bool) -> Iterable[RejectedRange]:
         """An absent copy has none. With `is_cached`, read through the page cache."""
+
+
+@runtime_checkable
+class ExtentLister(Protocol):
+    """An optional method of an ExtentTarget, with which the audit skips holes."""
+
+    async def list_stored_extents(
+        self, expected: Mapping[int, Sequence[int]]
+    ) -> Mapping[int, Collection[int]]:
+        """Return at least the extents that are no holes and not in `expected`, by file index.
+
+        `expected` has the ascending indexes of the extents that may have been written. Leave out a
+        file whose query failed, or raise OSError. Never answer from a cache. Runs on a client host.
+        """
 
 
 def read_stored_attributes(
@@ -168,8 +186,8 @@ class ExtentTarget(Target):
         """Return what the server stores under each path, or None. Runs on it."""
         return [None] * len(paths)
 
-    def list_extent_indexes(self, server_name: str, ranges: ExtentRanges) -> ExtentIndexes:
-        """Return the extents in `ranges` of which the server has a copy. Runs on it."""
+    def list_extent_indexes(self, request: ListingRequest) -> ExtentListing:
+        """Return the requested extents of which the server has a copy. Runs on it."""
         raise NotImplementedError(f"{type(self).__name__} does not list a server's extents")
 
     @cached_property
@@ -200,12 +218,40 @@ class ExtentTarget(Target):
             return FileLocation()
         if location is None:
             return None
-        if location.state == ExtentState.UNKNOWN:
-            raise OSError(f"the store's answer about {path} was not recognized")
-        (servers,) = await self.resolve_servers([location])
-        extent_blocks = await self.get_extent_blocks() if location.key or not servers else 0
+        needs_size = location.state != ExtentState.UNKNOWN and (
+            location.key or not location.servers
+        )
+        extent_blocks = await self.get_extent_blocks() if needs_size else 0
         extent_size = extent_blocks * self.context.spec.layout.block_size
-        return FileLocation(servers, location.key, extent_size, location.version, location.state)
+        return (await self.resolve_file_extents(path, {0: location}, extent_size))[0]
+
+    async def locate_files(
+        self, paths: Sequence[str], select_indexes: SelectIndexes
+    ) -> dict[str, list[FileLocation]]:
+        """Return the first and the selected extents of scripted files. Raises OSError."""
+        locations = {}
+        for path in paths:
+            if (first := await self.locate_file(path)) is None:
+                continue
+            locations[path], size = [first], first.extent_size
+            with contextlib.suppress(FileNotFoundError):  # an unknown step has removed the name
+                indexes = select_indexes(path, size) if size else ()
+                if indexes and (found := await self.locate_file_extents(path, indexes)):
+                    later = dict(zip(indexes, found, strict=True))
+                    locations[path] += await self.resolve_file_extents(path, later, size)
+        return locations
+
+    async def resolve_file_extents(
+        self, path: str, locations: Mapping[int, ExtentLocation], extent_size: int
+    ) -> list[FileLocation]:
+        """`locations` are by extent index. Raises OSError if one is unknown."""
+        if any(item.state == ExtentState.UNKNOWN for item in locations.values()):
+            raise OSError(f"the location of an extent of {path} is unknown")
+        server_lists = await self.resolve_servers(list(locations.values()))
+        return [
+            FileLocation(servers, item.key, extent_size, item.version, item.state, n * extent_size)
+            for (n, item), servers in zip(locations.items(), server_lists, strict=True)
+        ]
 
     async def resolve_servers(self, locations: Sequence[ExtentLocation]) -> list[tuple[int, ...]]:
         """Return the sorted server indexes of each location, and register the new servers."""

@@ -78,6 +78,17 @@ class PlacementClient:
         await self._load_servers({extent.servers for extent in extents})
         return extents
 
+    async def is_lister(self) -> bool:
+        """Return whether the adapter is an ExtentLister."""
+        return await self._run_query(service.QUERY_IS_LISTER)
+
+    async def list_other_extents(self, extent_numbers: Int64Array) -> Int64Array:
+        """Return the other extents that the files of `extent_numbers` have. Those must ascend."""
+        result: service.ExtentNumbers = await self._run_query(
+            service.LIST_OTHER_EXTENTS, extent_numbers
+        )
+        return result.values
+
     async def locate_block(self, address: int) -> LocatedExtent:
         if extent_blocks := await self.get_extent_blocks():
             per_file = -(-self._context.spec.layout.file_blocks // extent_blocks)

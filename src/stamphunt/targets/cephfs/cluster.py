@@ -83,9 +83,7 @@ async def advance_osd_map(
     if previous and previous.epoch == current.epoch:
         return previous
     epochs = range(previous.epoch + 1 if previous else current.epoch, current.epoch)
-    skipped = await query_in_threads(
-        query, epochs if len(epochs) <= _MAX_SKIPPED_EPOCHS else []
-    )
+    skipped = await query_in_threads(query, epochs if len(epochs) <= _MAX_SKIPPED_EPOCHS else [])
     versions = dict.fromkeys(current.acting_sets, current.epoch)
     if previous and len(skipped) == len(epochs):
         earlier_maps = [previous, *skipped.values()]

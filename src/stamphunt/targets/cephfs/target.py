@@ -21,7 +21,11 @@ from stamphunt.runtime.context import NodeContext
 from stamphunt.runtime.shared_call import SharedCall
 from stamphunt.targets.cephfs import cluster
 from stamphunt.targets.cephfs.cluster import FileLayout, OsdMap
-from stamphunt.targets.cephfs.mapping import compute_placement_groups, hash_object_names, reverse_hash_bits
+from stamphunt.targets.cephfs.mapping import (
+    compute_placement_groups,
+    hash_object_names,
+    reverse_hash_bits,
+)
 from stamphunt.targets.cephfs.monitor import MonitorConnection
 from stamphunt.targets.cephfs.objects import ObjectReader
 from stamphunt.targets.directory import require_own_directory
@@ -178,7 +182,9 @@ class CephFsTarget(ExtentTarget, MountClientTarget):
         return self._layout
 
 
-def locate_objects(osd_map: OsdMap, layout: FileLayout, names: Sequence[str]) -> list[ExtentLocation]:
+def locate_objects(
+    osd_map: OsdMap, layout: FileLayout, names: Sequence[str]
+) -> list[ExtentLocation]:
     """A key is the directory of the object in an OSD's FUSE view."""
     pool, hashes = osd_map.pools[layout.pool], hash_object_names(layout.namespace, names)
     numbers = compute_placement_groups(hashes, pool.pg_num).tolist()

@@ -1,14 +1,14 @@
 """Locates files and shards without the `gluster` command or glusterd."""
 
+import contextlib
 import errno
 import os
 import re
 import stat
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from functools import cached_property, partial
 from pathlib import Path
-from typing import NamedTuple
 
 from msgspec import structs
 
@@ -23,13 +23,14 @@ from stamphunt.model.placement import (
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.model.scenario import Contract, Scenario
 from stamphunt.model.scripted_files import FileLocation
+from stamphunt.runtime.tasks import gather_results
 from stamphunt.targets.control_protocol import (
     INSPECT_COPIES,
     LIST_EXTENT_INDEXES,
     READ_EXTENT_SIZE,
     CopyStatus,
-    ExtentIndexes,
-    ExtentRanges,
+    ExtentListing,
+    ListingRequest,
     Reply,
     call_any,
 )
@@ -38,7 +39,7 @@ from stamphunt.targets.directory import (
     DirectoryReplicaReader,
     require_own_directory,
 )
-from stamphunt.targets.extents import ExtentTarget
+from stamphunt.targets.extents import ExtentTarget, SelectIndexes
 from stamphunt.targets.gluster.bricks import (
     BRICK_GFID_ATTRIBUTE,
     BRICK_MARKER,
@@ -51,7 +52,9 @@ from stamphunt.targets.gluster.shards import (
     SHARD_DIRECTORY,
     ShardId,
     ShardListing,
-    select_absent_shards,
+    format_shard_key,
+    list_stored_shards,
+    locate_listed_shards,
 )
 from stamphunt.targets.gluster.volume import (
     GlusterVolume,
@@ -81,10 +84,7 @@ _SHARD_MOUNT_ADVICE = (
     "--volfile-id VOLUME DIRECTORY"
 )
 
-
-class _Shard(NamedTuple):
-    path: str  # of its file
-    number: int  # 0 for the file itself
+_Shard = tuple[str, int]  # the path of its file, and its number: 0 for the file itself
 
 
 class GlusterOptions(MountOptions, frozen=True, kw_only=True):
@@ -212,29 +212,59 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
     def inspect_copies(self, server_name: str, paths: Sequence[str]) -> list[CopyStatus | None]:
         return inspect_brick_files(_get_brick_path(server_name), list(map(_get_shard_path, paths)))
 
-    def list_extent_indexes(self, server_name: str, ranges: ExtentRanges) -> ExtentIndexes:
-        new_listing = ShardListing(_get_brick_path(server_name))
-        return self._shard_listings.setdefault(server_name, new_listing).list_shards(ranges)
+    def list_extent_indexes(self, request: ListingRequest) -> ExtentListing:
+        new_listing = ShardListing(_get_brick_path(request.server_name))
+        return self._shard_listings.setdefault(request.server_name, new_listing).list_shards(
+            request
+        )
 
-    async def locate_file(self, path: str) -> FileLocation | None:
-        location = await super().locate_file(path)
-        if not (location and location.key):
-            return location
-        shard_size = await self._query_shard_size([path])  # 0 if it predates `features.shard`
-        return structs.replace(location, key=path if shard_size else "", extent_size=shard_size)
+    async def list_stored_extents(
+        self, expected: Mapping[int, Sequence[int]]
+    ) -> dict[int, set[int]]:
+        layout, mount = self.context.spec.layout, await self.select_query_mount()
+        last_number = (layout.file_blocks - 1) // await self.get_extent_blocks()
+        volume = await run_in_thread(lambda: read_volume(mount))
+        indexes = {layout.get_path(index): index for index in expected}
+        files = await self._find_files(volume, mount, indexes, needs_gfids=True)
+        gfids = {indexes[path]: file.gfid for path, file in files.items() if file and file.gfid}
+        ranges = {gfid: [(1, last_number)] for gfid in gfids.values()}
+        stored = await list_stored_shards(volume, ranges, self._list_shards)
+        if volume != await run_in_thread(lambda: read_volume(mount)):
+            return await self.list_stored_extents(expected)
+        return {index: {0} | stored[gfid] for index, gfid in gfids.items()}
+
+    async def locate_file(self, path: str) -> FileLocation:
+        return (await self.locate_files([path], lambda *_: ()))[path][0]
+
+    async def locate_files(
+        self, paths: Sequence[str], select_indexes: SelectIndexes
+    ) -> dict[str, list[FileLocation]]:
+        files = await self._locate_scripted_files(dict.fromkeys(paths, (0,)))
+        firsts = {path: locations[0] for path, locations in files.items()}
+
+        async def locate_first_shard(path: str) -> FileLocation:
+            if (first := firsts.get(path)) is None:
+                return FileLocation()
+            size = await self._read_shard_size({path: first.servers}) if first.key else 0
+            first = structs.replace(first, key=path if size else "")  # it may predate the shards
+            return (await self.resolve_file_extents(path, {0: first}, size))[0]
+
+        found = await gather_results(map(locate_first_shard, paths))
+        locations = {path: [first] for path, first in zip(paths, found, strict=True)}
+        sizes = {path: size for path in paths if (size := locations[path][0].extent_size)}
+        indexes = {path: select_indexes(path, size) for path, size in sizes.items()}
+        for path, later in (await self._locate_scripted_files(indexes)).items():
+            locations[path] += await self.resolve_file_extents(path, later, sizes[path])
+        return locations
 
     async def locate_extents(self, extents: Sequence[ExtentId]) -> list[ExtentLocation]:
-        get_path = self.context.spec.layout.get_path
-        return await self._locate_shards([_Shard(get_path(file), index) for file, index in extents])
+        paths = {file: self.context.spec.layout.get_path(file) for file in dict(extents)}
+        return await self._locate_shards([(paths[file], index) for file, index in extents])
 
     async def locate_file_extents(self, path: str, indexes: Sequence[int]) -> list[ExtentLocation]:
-        locations = await self._locate_shards([_Shard(path, index) for index in indexes])
-        if LOST_EXTENT in locations:
+        if path not in (files := await self._locate_scripted_files({path: indexes})):
             raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
-        if UNKNOWN_EXTENT in locations:
-            mount = await self.select_query_mount()
-            await run_in_thread((mount / path).stat)  # raises FileNotFoundError
-        return locations
+        return list(files[path].values())
 
     def open_server(self, server_name: str) -> BrickReader:
         return BrickReader(require_own_directory(self.context.spec, server_name, _get_brick_path))
@@ -267,6 +297,26 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
         return await call_any(
             self.context.network, names, method, request, _CALL_TIMEOUT_SECONDS, 0
         )
+
+    async def _list_shards(self, request: ListingRequest) -> ExtentListing:
+        return await self._call_scanner(request.server_name, LIST_EXTENT_INDEXES, request)
+
+    async def _locate_scripted_files(
+        self, indexes: Mapping[str, Sequence[int]]
+    ) -> dict[str, dict[int, ExtentLocation]]:
+        """Return the locations by path and shard number. Leave out the files that do not exist."""
+        shards = [(path, index) for path in indexes for index in indexes[path]]
+        found = dict(zip(shards, await self._locate_shards(shards) if shards else [], strict=True))
+        files = {}
+        for path, numbers in indexes.items():
+            locations = {number: found[path, number] for number in numbers}
+            if LOST_EXTENT in locations.values():
+                continue
+            with contextlib.suppress(FileNotFoundError):
+                if UNKNOWN_EXTENT in locations.values():
+                    await run_in_thread((await self.select_query_mount() / path).stat)
+                files[path] = locations
+        return files
 
     async def _find_files(
         self, volume: GlusterVolume, mount: Path, paths: Collection[str], needs_gfids: bool = False
@@ -307,16 +357,19 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
         return {path: file for path, file in files.items() if path not in unanswered}
 
     async def _query_shard_size(self, paths: Sequence[str]) -> int:
-        """Ask the bricks for the shard size that `paths` share. An ordinary mount hides it.
-
-        One brick may have a wrong size, so the first that two of them name is preferred.
-        """
+        """Ask the bricks for the shard size that `paths` share. An ordinary mount hides it."""
         mount = await self.select_query_mount()
         volume = await run_in_thread(lambda: read_volume(mount))
         if not (volume.shard_size and self.context.spec.contract.compare_replicas):
             return volume.shard_size or 0
         files = await self._find_files(volume, mount, paths)
-        requests = [(brick, path) for path, file in files.items() if file for brick in file.bricks]
+        return await self._read_shard_size({p: file.bricks for p, file in files.items() if file})
+
+    async def _read_shard_size(self, bricks: Mapping[str, Sequence[str]]) -> int:
+        """`bricks` are by path. One may be wrong, so a size that two name is preferred."""
+        if not self.context.spec.contract.compare_replicas:
+            return await self._query_shard_size(list(bricks))
+        requests = [(brick, path) for path in bricks for brick in bricks[path]]
         problem = "" if requests else "their bricks are unknown"
         bricks_by_size: dict[int, set[str]] = defaultdict(set)
         for request in requests:
@@ -330,24 +383,25 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
         if bricks_by_size:
             return next(iter(bricks_by_size))
         if problem:
-            raise OSError(f"cannot read the shard size of {paths}: {problem}")
+            raise OSError(f"cannot read the shard size of {list(bricks)}: {problem}")
         return 0
 
     async def _locate_shards(self, shards: Sequence[_Shard]) -> list[ExtentLocation]:
         mount = await self.select_query_mount()
         volume = await run_in_thread(lambda: read_volume(mount))
-        sharded_paths = {shard.path for shard in shards if shard.number}
-        other_paths = {shard.path for shard in shards} - sharded_paths
+        sharded_paths = {path for path, number in shards if number}
+        other_paths = {path for path, _ in shards} - sharded_paths
         files = await self._find_files(volume, mount, other_paths)
         files |= await self._find_files(volume, mount, sharded_paths, needs_gfids=True)
         locations, later_shards = {}, {}
         for shard in shards:
-            if (file := files.get(shard.path)) and file.is_absent:
+            path, number = shard
+            if (file := files.get(path)) and file.is_absent:
                 locations[shard] = LOST_EXTENT
-            elif file and shard.number:
-                later_shards[ShardId(file.gfid, shard.number)] = shard
+            elif file and number:
+                later_shards[file.gfid, number] = shard
             elif file:
-                key = shard.path if volume.shard_size else ""
+                key = path if volume.shard_size else ""
                 locations[shard] = ExtentLocation(file.bricks, key=key, version=volume.graph_count)
         if later_shards:
             found = await self._locate_later_shards(volume, later_shards.keys())
@@ -359,7 +413,7 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
                 await select_deleted(failed_paths),
             )
             if was_reachable and await run_in_thread(is_reachable):
-                locations |= {item: LOST_EXTENT for item in shards if mount / item.path in deleted}
+                locations |= {item: LOST_EXTENT for item in shards if mount / item[0] in deleted}
         if volume != await run_in_thread(lambda: read_volume(mount)):
             return await self._locate_shards(shards)  # bricks were added or replaced meanwhile
         return [locations.get(shard, UNKNOWN_EXTENT) for shard in shards]
@@ -375,24 +429,21 @@ class GlusterTarget(ExtentTarget, MountClientTarget):
                 lambda: reaches_all_replica_sets(mount, volume)
             )
 
-        was_reachable, absent_shards = await is_reachable(), set[ShardId]()
-        # For a few shards, it costs less to ask only the bricks that their names hash to.
+        was_reachable, bricks = await is_reachable(), {}
+        # For a few shards, a listing can cost more than a request for their paths.
         is_bulk_query = len(volume.replica_sets) > 1 and len(shards) > len(volume.bricks)
         if is_bulk_query and self.context.spec.contract.compare_replicas:
-            absent_shards = await select_absent_shards(
-                volume,
-                shards,
-                lambda *request: self._call_scanner(request[0], LIST_EXTENT_INDEXES, request),
-            )
-        by_key = {shard.get_path(): shard for shard in shards if shard not in absent_shards}
-        files = await self._find_files(volume, mount, by_key)
+            bricks = await locate_listed_shards(volume, shards, self._list_shards)
+        by_key = {format_shard_key(*shard): shard for shard in shards if shard not in bricks}
+        for key, file in (await self._find_files(volume, mount, by_key)).items():
+            bricks[by_key[key]] = file.bricks if file else ()
         shows_holes = was_reachable and await is_reachable()
-        return dict.fromkeys(absent_shards if shows_holes else (), HOLE_EXTENT) | {
-            by_key[key]: ExtentLocation(file.bricks, key=key, version=volume.graph_count)
-            if file and file.bricks
+        return {
+            shard: ExtentLocation(names, key=format_shard_key(*shard), version=volume.graph_count)
+            if names
             else HOLE_EXTENT
-            for key, file in files.items()
-            if (file and file.bricks) or shows_holes
+            for shard, names in bricks.items()
+            if names or shows_holes
         }
 
 

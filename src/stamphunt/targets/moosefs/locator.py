@@ -67,6 +67,33 @@ class ChunkLocator:
             for path, (inode, _) in files.items()
         }
 
+    async def list_chunks(
+        self, mount: Path, expected: Mapping[Path, Sequence[int]]
+    ) -> dict[Path, list[int]]:
+        """Return the indexes that are no holes. A file whose query failed has no entry.
+
+        Only a file with a chunk that is not in `expected` costs a request for each hole.
+        """
+        inodes = await query_in_threads(lambda path: path.stat().st_ino, expected)
+        requests = {path: [(inode, i) for i in expected[path]] for path, inode in inodes.items()}
+        before = await self._query_chunks(mount, requests)
+        counts = await _query_master(mount, MasterConnection.count_chunks, list(inodes.values()))
+        allocated = {path: [c for c in requests[path] if before[c].key] for path in requests}
+        after = await self._query_chunks(mount, allocated)
+        indexes = {}
+        for path, chunks in allocated.items():
+            if (file_counts := counts.get(inodes[path])) is None:
+                continue
+            chunks = [c for c in chunks if _get_chunk_id(before[c]) == _get_chunk_id(after[c])]
+            if len(chunks) != file_counts.allocated_count:
+                chunks = [(inodes[path], index) for index in range(file_counts.end_index)]
+                found = await _query_master(mount, MasterConnection.locate_chunks, chunks)
+                if len(found) < len(chunks):
+                    continue
+                chunks = [chunk for chunk in chunks if found[chunk] != HOLE_EXTENT]
+            indexes[path] = [index for _, index in chunks]
+        return indexes
+
     async def _query_chunks(
         self, mount: Path, files: Mapping[Path, Sequence[tuple[int, int]]]
     ) -> dict[tuple[int, int], ExtentLocation]:

@@ -3,7 +3,7 @@
 import os
 import re
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Literal
@@ -111,6 +111,14 @@ class MooseFsTarget(ExtentTarget, MountClientTarget):
             else lost.get(path, UNKNOWN_EXTENT)
             for file_index, chunk_index in extents
         ]
+
+    async def list_stored_extents(
+        self, expected: Mapping[int, Sequence[int]]
+    ) -> dict[int, list[int]]:
+        layout, mount = self.context.spec.layout, await self.select_query_mount()
+        files = {mount / layout.get_path(index): index for index in expected}
+        found = await self._locator.list_chunks(mount, {p: expected[files[p]] for p in files})
+        return {files[path]: indexes for path, indexes in found.items()}
 
     @classmethod
     def get_file_operations(cls, scenario: Scenario) -> Sequence[FileOperation]:
