@@ -14,6 +14,7 @@ import numpy as np
 
 from stamphunt.audit.extent_map import ExtentMap
 from stamphunt.audit.heal_follower import HealFollower
+from stamphunt.audit.occupied_extents import find_occupied_extents
 from stamphunt.audit.protocol import ScanOptions
 from stamphunt.audit.recovery import RecoveryTracker
 from stamphunt.audit.scheduler.environment import AuditEnvironment, visit_readable_extents
@@ -112,7 +113,10 @@ class Scrubber:
         fault_seconds = self._faults.health.get_last_fault_begin([server])
         budget = _OverdueBudget()
         try:
-            async for extents, _ in locator.cache.iterate_server_extents([server]):
+            geometry = await locator.get_geometry()
+            occupied = await find_occupied_extents(self._environment, geometry, needs_listing=False)
+            pages = occupied.iterate_pages() if occupied else None
+            async for extents, _ in locator.cache.iterate_server_extents([server], pages):
                 await self._compare_extents(server, extents, budget)
             if moved := locator.arrivals.list_moved_extents(server, fault_seconds):
                 await self._compare_extents(server, np.array(moved), budget)

@@ -7,7 +7,7 @@ Only a `fresh` one confirms anything.
 import asyncio
 import logging
 import math
-from collections.abc import AsyncIterator, Collection, Sequence
+from collections.abc import AsyncIterator, Collection, Iterable, Sequence
 from typing import NoReturn, Protocol
 
 import numpy as np
@@ -149,13 +149,13 @@ class PlacementCache:
         return [locations[index] for index in indexes.tolist()]
 
     async def iterate_server_extents(
-        self, servers: Collection[int]
+        self, servers: Collection[int], pages: Iterable[Sequence[int]] | None = None
     ) -> AsyncIterator[tuple[Int64Array, list[LocatedExtent]]]:
-        """Ask the store page by page. Yield the extents of `servers`, and the UNKNOWN ones."""
+        """Yield the extents of `servers`, and the UNKNOWN ones, in `pages` or else among all."""
         geometry, selected_servers = await self.get_geometry(), set(servers)
-        page_size = geometry.period if self.has_table else EXTENTS_PER_QUERY
-        for start in range(0, geometry.period, page_size):
-            page: Sequence[int] = range(start, min(start + page_size, geometry.period))
+        numbers = range(geometry.period)
+        size = len(numbers) if self.has_table else EXTENTS_PER_QUERY
+        for page in pages or (numbers[start : start + size] for start in numbers[::size]):
             if self.has_table:
                 await self.refresh()
                 page = sorted(set[int]().union(*map(self.index.get_extents, servers)))

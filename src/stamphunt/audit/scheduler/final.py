@@ -19,6 +19,7 @@ import numpy as np
 from msgspec import structs
 
 from stamphunt.audit.heal_follower import HealFollower
+from stamphunt.audit.occupied_extents import ExtentSet, decode_extent_set, find_occupied_extents
 from stamphunt.audit.scheduler.checkpoints import AuditCheckpoints, FinalPlan, decode_record
 from stamphunt.audit.scheduler.client_files import ClientFileCheck
 from stamphunt.audit.scheduler.comparator import Comparator
@@ -250,20 +251,21 @@ class FinalAudit:
                     previous._plan, plan_id=secrets.token_hex(8), generation=generation
                 )
                 self._checkpoints.save_plan(plan)
-            if plan.geometry == previous._plan.geometry:
+            if (plan.geometry, plan.extents) == (previous._plan.geometry, previous._plan.extents):
                 has_replicas = self._has_replicas()
                 repetitions = (state.create_repetition(has_replicas) for state in previous._states)
                 states = dict(enumerate(repetitions)) | states
-        for _ in range(_MAX_PLANS):
+        for plan_index in range(_MAX_PLANS):
             geometry = await self._wait_for_geometry()
-            if plan is None or self._is_void(plan, geometry):
-                plan, states = self._create_plan(geometry, generation), {}
+            extents = await self._wait_for_extents(geometry, needs_listing=plan_index > 0)
+            if plan is None or self._is_void(plan, geometry) or not _has_extents(plan, extents):
+                plan, states = self._create_plan(geometry, generation, extents), {}
                 self._checkpoints.save_plan(plan)
             self._load_states(plan, states)
             copies = self._copies if plan.uses_tokens else None
             if await self._follow_plan(replace(services, copies=copies), plan):
                 return
-        self._abort_reason = f"the placement table changed its dimensions {_MAX_PLANS} times"
+        self._abort_reason = f"the placement changed its dimensions or extents {_MAX_PLANS} times"
 
     def _is_void(self, plan: FinalPlan, geometry: Geometry | None) -> bool:
         return plan.geometry != geometry or (plan.uses_tokens and not self._copies.is_trusted)
@@ -304,18 +306,38 @@ class FinalAudit:
                 self._step = f"the placement ({error})"
                 await asyncio.sleep(RETRY_SECONDS)
 
-    def _create_plan(self, geometry: Geometry, generation: Generation) -> FinalPlan:
-        locator, extent_count = self._environment.locator, geometry.period
+    async def _wait_for_extents(self, geometry: Geometry, needs_listing: bool) -> ExtentSet | None:
+        self._step, has_failed = "the list of the stored extents", False
+
+        def note_reply() -> None:
+            if not has_failed:  # a repeated reply is no progress
+                self._deadline.note_progress()
+
+        while self._probed_ranges is None:
+            try:
+                return await find_occupied_extents(
+                    self._environment, geometry, needs_listing, note_reply
+                )
+            except RpcError as error:
+                self._step, has_failed = f"the list of the stored extents ({error})", True
+                await asyncio.sleep(RETRY_SECONDS)
+        return None
+
+    def _create_plan(
+        self, geometry: Geometry, generation: Generation, extents: ExtentSet | None
+    ) -> FinalPlan:
+        locator, encoded = self._environment.locator, extents.encode() if extents else b""
+        extent_count = len(decode_extent_set(encoded)) if encoded else geometry.period
         if self._probed_ranges is not None:
             extent_count = len(np.unique(geometry.get_extents(self._probed_ranges.get_addresses())))
             part_count = -(-extent_count // EXTENTS_PER_QUERY)
         elif locator.has_table:
             part_count = min(len(locator.cache.index.set_counts), _MAX_TABLE_PARTS)
         else:
-            part_count = max(-(-geometry.period // EXTENTS_PER_QUERY), self._get_concurrency())
+            part_count = max(-(-extent_count // EXTENTS_PER_QUERY), self._get_concurrency())
         uses_tokens = self._copies.is_trusted and self._probed_ranges is None
-        part_count = min(part_count, extent_count)
-        return FinalPlan(secrets.token_hex(8), geometry, part_count, generation, uses_tokens)
+        part_count, plan_id = min(part_count, extent_count), secrets.token_hex(8)
+        return FinalPlan(plan_id, geometry, part_count, generation, uses_tokens, encoded)
 
     def _create_scope(self, plan: FinalPlan, index: int) -> Scope:
         layout, geometry = self._spec.layout, plan.geometry
@@ -326,11 +348,23 @@ class FinalAudit:
             )
             is_held = extent_group.select_overlapping(ranges)
             return Scope(Ranges(ranges.starts[is_held], ranges.ends[is_held]), extent_group)
-        first, end = (number * geometry.period // plan.part_count for number in (index, index + 1))
+        extent_set = decode_extent_set(plan.extents) if plan.extents else None
+        count = len(extent_set) if extent_set else geometry.period
+        first, end = (number * count // plan.part_count for number in (index, index + 1))
+        numbers = extent_set.get_numbers(first, end) if extent_set else np.arange(first, end)
         ranges = Ranges.from_files(layout, layout.file_blocks)
         if geometry.period == layout.file_count * geometry.extents_per_file:
-            ranges = ranges.clip(geometry.get_start_address(first), geometry.get_start_address(end))
-        return Scope(ranges, geometry.create_extent_group(np.arange(first, end)))
+            bounds = numbers.item(0), numbers.item(-1) + 1
+            ranges = ranges.clip(*map(geometry.get_start_address, bounds))
+        return Scope(ranges, geometry.create_extent_group(numbers))
+
+    def _count_omitted_blocks(self, plan: FinalPlan) -> BlockCounts:
+        layout, count = self._spec.layout, 0
+        if plan.extents:
+            count = layout.file_count * layout.file_blocks
+            count -= decode_extent_set(plan.extents).count_blocks(plan.geometry, layout)
+        copy_count = count * self._spec.contract.replica_count
+        return BlockCounts(compared=count, replicas_skipped=copy_count, passed_by_read_back=count)
 
     def _create_gate(self, plan: FinalPlan) -> FileGate:
         files = [
@@ -349,7 +383,7 @@ class FinalAudit:
 
     def _load_states(self, plan: FinalPlan, states: dict[int, PartState]) -> None:
         self._plan, self._states = plan, [PartState() for _ in range(plan.part_count)]
-        self._running_parts, self._idle_counts = {}, BlockCounts()
+        self._running_parts, self._idle_counts = {}, self._count_omitted_blocks(plan)
         for index, state in states.items():
             self._states[index] = state
             self._idle_counts = self._idle_counts.add_counts(state.counts)
@@ -390,7 +424,8 @@ class FinalAudit:
                     self._abort_reason = f"the run has failed, and it waited {waited_seconds:g} s"
                     passes.cancel()
                     break
-        return not self._is_void(plan, plan.geometry)
+        has_all_extents = passes.cancelled() or passes.result()
+        return has_all_extents and not self._is_void(plan, plan.geometry)
 
     def _is_waiting_after_failure(self) -> bool:
         """A store that keeps copying its damage starts a new heal window with each copy."""
@@ -402,7 +437,8 @@ class FinalAudit:
             and bool(self.describe_wait())
         )
 
-    async def _run_passes(self, services: SweepServices, plan: FinalPlan) -> None:
+    async def _run_passes(self, services: SweepServices, plan: FinalPlan) -> bool:
+        """Return False if the store has an extent that `plan` omits."""
         gate = self._create_gate(plan)
         ranges = Ranges(NO_ADDRESSES, NO_ADDRESSES) if self._previous else self._probed_ranges
         self._client_files = client_files = ClientFileCheck(services, ranges)
@@ -416,15 +452,20 @@ class FinalAudit:
             has_worked, servers = await self._run_pass(services, plan, gate, pass_count)
             if self._unreadable.has_stopped_read_back:
                 self.is_complete = True
-                return
+                return True
             has_worked |= not await client_files.run(gate)
+            if plan.extents and not has_worked:
+                extents = await self._wait_for_extents(plan.geometry, needs_listing=True)
+                if not _has_extents(plan, extents):
+                    return False
             self._step = "the machines to report their faults"
             await self._faults.refresh()
             fault_seconds = self._faults.health.get_last_fault_begin(servers or None)
             if not has_worked and fault_seconds < start_seconds:
                 self._step, self.is_complete = "", True
-                return
+                return True
         self._abort_reason = f"replicas were still being lost after {_MAX_PASSES} passes"
+        return True
 
     async def _run_pass(
         self, services: SweepServices, plan: FinalPlan, gate: FileGate, pass_count: int
@@ -462,3 +503,7 @@ class FinalAudit:
         if part.get_revision():
             self._checkpoints.save_record(plan, index, part.encode_checkpoint())
         self._deadline.note_progress()
+
+
+def _has_extents(plan: FinalPlan, extents: ExtentSet | None) -> bool:
+    return not plan.extents or bool(extents and decode_extent_set(plan.extents).includes(extents))
