@@ -6,6 +6,7 @@ With a store's name: the cost of locating its stored extents, from the coordinat
 
 import argparse
 import asyncio
+import logging
 import multiprocessing
 import os
 import random
@@ -152,6 +153,7 @@ def main():
     if (store_name := parser.parse_args().store) is None:
         measure_index()
         return
+    logging.disable(logging.WARNING)  # of the names that a script has removed
     options = read_example(store_name)["target"]
     file_size = FILE_EXTENTS * EXTENT_SIZES[store_name]
     spec = create_target_spec(
@@ -160,6 +162,7 @@ def main():
         file_count=FILE_COUNT,
         file_size=file_size,
         prefill_fraction=0,
+        host_count=1,
     )
     with tempfile.TemporaryDirectory() as name:
         for index in range(len(spec.server_names)):

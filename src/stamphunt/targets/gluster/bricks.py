@@ -130,7 +130,7 @@ async def find_brick_files(
     async def search_all_bricks() -> None:
         """Add to `files` and to `incomplete`."""
         names = list({*paths, *chain.from_iterable(parents.values())})
-        results = await gather_results(inspect_brick(b, names) for b in volume.bricks if names)
+        results = await gather_results(inspect_brick(brick, names) for brick in volume.bricks)
         replies = {
             brick: reply for brick, reply in zip(volume.bricks, results, strict=True) if reply
         }
@@ -182,6 +182,8 @@ async def find_brick_files(
             elif copies and all(copy.holds_data for copy in copies):
                 files[path] = _describe_file(bricks, copies)
 
+    if not paths:
+        return {}
     files: dict[str, BrickFile] = {}
     parents = {  # by the directory of a file: itself and those above it, without the root
         name: set(map(str, Path(name, "file").parents[:-1]))

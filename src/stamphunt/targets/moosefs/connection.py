@@ -5,11 +5,12 @@ described in MFSCommunication.h of MooseFS, under CLTOMA_FUSE_CHECK.
 """
 
 import contextlib
+import itertools
 import logging
 import socket
 import struct
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
@@ -42,10 +43,11 @@ class ChunkCounts(NamedTuple):
 
 
 class MasterConnection:
-    """Every method blocks, and raises OSError."""
+    """A query sends its requests, and its iterator receives the replies. Both raise OSError."""
 
     def __init__(self, connection: socket.socket, major_version: int) -> None:
         self._socket = connection
+        self._deadline = 0.0
         self._stream = connection.makefile("rb")
         # MooseFS 4 omits the parts of an erasure code, unless the request has mode 1.
         self._mode = b"\1" if major_version >= 4 else b""
@@ -55,40 +57,44 @@ class MasterConnection:
 
     def register_session(self, session_id: int) -> None:
         payload = _PROTOCOL_SIGNATURE + struct.pack(">BII", _TOOL_ROLE, session_id, _TOOL_VERSION)
-        if (status := self._exchange_packets(_REGISTER, [payload])[0]) != b"\0":
+        self._send_packets(_REGISTER, [payload])
+        if (status := self._receive_reply(_REGISTER)) != b"\0":
             raise OSError(f"the MooseFS master refused the session with status {status.hex()}")
 
-    def count_chunks(self, inodes: Sequence[int]) -> list[ChunkCounts | None]:
+    def count_chunks(self, inodes: Sequence[int]) -> Iterator[ChunkCounts | None]:
         """None stands for a file whose query the master has refused."""
-        replies = self._check_files([struct.pack(">I", inode) for inode in inodes])
-        return list(map(_parse_counts, replies))
+        return map(_parse_counts, self._check_files([struct.pack(">I", inode) for inode in inodes]))
 
-    def locate_chunks(self, chunks: Sequence[tuple[int, int]]) -> list[ExtentLocation]:
+    def locate_chunks(self, chunks: Sequence[tuple[int, int]]) -> Iterator[ExtentLocation]:
         """`chunks` are pairs of an inode and a chunk index below its `end_index`."""
         replies = self._check_files([self._mode + struct.pack(">II", *item) for item in chunks])
-        return [_parse_chunk(reply, has_part_numbers=bool(self._mode)) for reply in replies]
+        return map(_parse_chunk, replies, itertools.repeat(bool(self._mode)))
 
-    def _check_files(self, requests: Sequence[bytes]) -> list[bytes]:
+    def _check_files(self, requests: Sequence[bytes]) -> Iterator[bytes]:
         message_ids = [number.to_bytes(4, "big") for number in range(len(requests))]
-        replies = self._exchange_packets(_CHECK, list(map(bytes.__add__, message_ids, requests)))
-        if [reply[:4] for reply in replies] != message_ids:
-            raise OSError("the replies of the MooseFS master have wrong message IDs")
-        return [reply[4:] for reply in replies]
+        self._send_packets(_CHECK, map(bytes.__add__, message_ids, requests))
+        return map(self._receive_check_reply, message_ids)
 
-    def _exchange_packets(self, packet_type: int, payloads: Sequence[bytes]) -> list[bytes]:
-        deadline, replies = time.monotonic() + _TIMEOUT_SECONDS, list[bytes]()
+    def _receive_check_reply(self, message_id: bytes) -> bytes:
+        if (reply := self._receive_reply(_CHECK))[:4] != message_id:
+            raise OSError("a reply of the MooseFS master has a wrong message ID")
+        return reply[4:]
+
+    def _send_packets(self, packet_type: int, payloads: Iterable[bytes]) -> None:
+        self._deadline = time.monotonic() + _TIMEOUT_SECONDS
         packets = (_HEADER.pack(packet_type, len(payload)) + payload for payload in payloads)
         self._socket.sendall(b"".join(packets))
-        while len(replies) < len(payloads):
+
+    def _receive_reply(self, packet_type: int) -> bytes:
+        while True:
             reply_type, length = _HEADER.unpack(self._read_bytes(_HEADER.size))
             if reply_type not in (packet_type + 1, _KEEPALIVE):
                 raise OSError(f"the MooseFS master answered packet {packet_type} with {reply_type}")
             payload = self._read_bytes(length)
             if reply_type != _KEEPALIVE:
-                replies.append(payload)
-            elif time.monotonic() > deadline:
+                return payload
+            if time.monotonic() > self._deadline:
                 raise TimeoutError(f"the MooseFS master did not reply in {_TIMEOUT_SECONDS:g} s")
-        return replies
 
     def _read_bytes(self, length: int) -> bytes:
         if len(data := self._stream.read(length)) < length:
@@ -126,20 +132,30 @@ def _parse_chunk(reply: bytes, has_part_numbers: bool) -> ExtentLocation:
     if reply == _HOLE_REPLY:
         return HOLE_EXTENT
     copy_format = ">4sHBB" if has_part_numbers else ">4sHB"
-    if len(reply) < _CHUNK.size or (len(reply) - _CHUNK.size) % struct.calcsize(copy_format):
+    copy_size = struct.calcsize(copy_format)
+    if len(reply) < _CHUNK.size or (len(reply) - _CHUNK.size) % copy_size:
         _log_unrecognized(_describe_reply(reply))
         return UNKNOWN_EXTENT
     servers = []
-    for host, port, status, *part_number in struct.iter_unpack(copy_format, reply[_CHUNK.size :]):
-        if any(part_number) or status not in _CURRENT_STATUSES + _OUTDATED_STATUSES:
-            _log_unrecognized(f"a copy with status {status} and erasure code part {part_number}")
+    for start in range(_CHUNK.size, len(reply), copy_size):
+        if (server := _parse_copy(reply[start : start + copy_size], copy_format)) is None:
             return UNKNOWN_EXTENT
-        if status in _CURRENT_STATUSES:
-            servers.append(f"{socket.inet_ntoa(host)}:{port}")
+        if server:
+            servers.append(server)
     chunk_id, version = _CHUNK.unpack_from(reply)
     version &= _VERSION_MASK
     state = ExtentState.PLACED if servers else ExtentState.LOST
     return ExtentLocation(tuple(sorted(servers)), state, f"{chunk_id:016X}_{version:08X}", version)
+
+
+@lru_cache(maxsize=1 << 14)
+def _parse_copy(data: bytes, copy_format: str) -> str | None:
+    """Return the server's name, "" for an outdated copy, or None for an unrecognized one."""
+    host, port, status, *part_number = struct.unpack(copy_format, data)
+    if any(part_number) or status not in _CURRENT_STATUSES + _OUTDATED_STATUSES:
+        _log_unrecognized(f"a copy with status {status} and erasure code part {part_number}")
+        return None
+    return f"{socket.inet_ntoa(host)}:{port}" if status in _CURRENT_STATUSES else ""
 
 
 def _describe_reply(reply: bytes) -> str:

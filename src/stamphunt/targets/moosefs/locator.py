@@ -1,6 +1,10 @@
 """Locates chunks. The master cannot list those of a file, but it counts them."""
 
-from collections.abc import Callable, Mapping, Sequence
+import contextlib
+import itertools
+import logging
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -12,6 +16,9 @@ from stamphunt.targets.moosefs.connection import (
     connect_to_master,
 )
 from stamphunt.targets.store_queries import query_in_threads
+from stamphunt.targets.threaded import run_in_thread
+
+logger = logging.getLogger(__name__)
 
 Request = TypeVar("Request")
 Result = TypeVar("Result")
@@ -117,15 +124,29 @@ def _get_chunk_id(location: ExtentLocation) -> str:
 
 async def _query_master(
     mount: Path,
-    query: Callable[[MasterConnection, Sequence[Request]], list[Result]],
+    query: Callable[[MasterConnection, Sequence[Request]], Iterator[Result]],
     requests: Sequence[Request],
 ) -> dict[Request, Result]:
-    """Leave out the requests of a connection that failed."""
+    """Leave out the requests from the first one that failed.
 
-    def query_batch(start: int) -> dict[Request, Result]:
-        batch = requests[start : start + MAX_REQUEST_COUNT]
-        with connect_to_master(mount) as connection:
-            return dict(zip(batch, query(connection, batch), strict=True))
+    The proxy forwards one request of a connection at a time, so a page takes several connections.
+    One thread serves them: with one each, every reply costs a contended acquisition of the GIL.
+    """
+    results: dict[Request, Result] = {}
 
-    batches = await query_in_threads(query_batch, range(0, len(requests), MAX_REQUEST_COUNT))
-    return {request: result for batch in batches.values() for request, result in batch.items()}
+    def query_page(page: Sequence[Request]) -> None:
+        with contextlib.ExitStack() as stack:
+            replies = [
+                query(
+                    stack.enter_context(connect_to_master(mount)), page[i : i + MAX_REQUEST_COUNT]
+                )
+                for i in range(0, len(page), MAX_REQUEST_COUNT)
+            ]
+            results.update(zip(page, itertools.chain(*replies), strict=True))
+
+    try:
+        for start in range(0, len(requests), EXTENTS_PER_QUERY):
+            await run_in_thread(partial(query_page, requests[start : start + EXTENTS_PER_QUERY]))
+    except OSError as error:
+        logger.warning("a query of the MooseFS master failed: %s", error)
+    return results
