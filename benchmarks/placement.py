@@ -6,6 +6,7 @@ With a store's name: the cost of locating its stored extents, from the coordinat
 
 import argparse
 import asyncio
+import gc
 import logging
 import multiprocessing
 import os
@@ -13,6 +14,7 @@ import random
 import subprocess
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -85,13 +87,15 @@ def store_extents(store_name, spec, extent_size):
 
 def store_shards(bricks, gfid):
     shard_mount = STORE_DIRECTORY / "shards/.shard"
-    for number in range(1, FILE_EXTENTS):
+
+    def store_shard(number):
         name = f"{gfid}.{number}"
-        first = 3 * int(
-            os.getxattr(shard_mount, f"dht.file.hashed-subvol.{name}").strip(b"\0")[-1:]
-        )
-        for brick in bricks[first : first + 3]:
-            Path(brick.partition(":")[2], ".shard", name).touch()
+        set_name = os.getxattr(shard_mount, f"dht.file.hashed-subvol.{name}").rstrip(b"\0")
+        for brick in bricks[3 * int(set_name.rpartition(b"-")[2]) :][:3]:
+            os.mknod(f"{brick.partition(':')[2]}/.shard/{name}")
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(store_shard, range(1, FILE_EXTENTS)))
 
 
 def store_chunks(path, chunk_size):
@@ -164,6 +168,7 @@ def main():
         prefill_fraction=0,
         host_count=1,
     )
+    gc.freeze()  # as in the processes of a run
     with tempfile.TemporaryDirectory() as name:
         for index in range(len(spec.server_names)):
             arguments = spec, index, Path(name)

@@ -83,10 +83,11 @@ async def find_occupied_extents(
     needs_listing: bool,
     on_reply: Callable[[], None] = lambda: None,
 ) -> ExtentSet | None:
-    """Return None if all extents are tracked, or if the adapter lists none. Raises RpcError.
+    """Return None if all extents are tracked or occupied, or without an ExtentLister.
 
     The set has each file's first and last extent, and may have further holes. Without
     `needs_listing`, it lacks the unwritten extents of the files that the store fails to list.
+    Raises RpcError.
     """
     client = environment.context.get_singleton(PlacementClient)
     if geometry.period <= environment.locator.cache.index.tracked_count:
@@ -114,13 +115,14 @@ async def find_occupied_extents(
             break
         parts.append(Ranges(numbers, numbers + 1))
         on_reply()
-    return ExtentSet.from_runs(parts)
+    occupied = ExtentSet.from_runs(parts)
+    return occupied if len(occupied) < geometry.period else None
 
 
 async def _find_written_extents(
     environment: AuditEnvironment, geometry: Geometry, on_reply: Callable[[], None]
 ) -> ExtentSet:
-    """Each search ends with a page of extents that count as written, which bounds their number."""
+    """After each search, some extents count as written. Their number doubles in a dense area."""
     layout, judges = environment.context.spec.layout, environment.judges
     firsts = np.arange(0, geometry.period, per_file := geometry.extents_per_file)
     prefilled_count = max(1, -(-layout.prefill_blocks // geometry.extent_blocks))
@@ -130,19 +132,22 @@ async def _find_written_extents(
     ]
     files = Ranges.from_files(layout, layout.file_blocks)
     remaining = Ranges(files.starts + layout.prefill_blocks, files.ends)
-    generation = await judges.take_generation()
+    generation, skipped_count = await judges.take_generation(), EXTENTS_PER_QUERY
     while len(remaining) and prefilled_count < per_file:
         scope = Scope(remaining, ALL_EXTENTS_GROUP)
         end, batch = await judges.plan_batch(scope, generation, 1, _BLOCKS_PER_SEARCH, True)
         first_numbers, last_numbers = map(
             geometry.get_extents, (batch.ranges.starts, batch.ranges.ends - 1)
         )
-        parts.append(Ranges(first_numbers, last_numbers + 1))
+        found = ExtentSet.from_runs([Ranges(first_numbers, last_numbers + 1)])
+        parts.append(found.runs)
         on_reply()
         if not len(remaining := remaining.clip(end, ADDRESS_LIMIT)):
             break
         first = geometry.get_extents(int(remaining.starts[0]))
-        end_extent = min(first + EXTENTS_PER_QUERY, geometry.period)
+        is_dense = 2 * len(found) > first - geometry.get_extents(int(scope.ranges.starts[0]))
+        skipped_count = 2 * skipped_count if is_dense else EXTENTS_PER_QUERY
+        end_extent = min(first + skipped_count, geometry.period)
         parts.append(Ranges(np.array([first]), np.array([end_extent])))
         remaining = remaining.clip(geometry.get_start_address(end_extent), ADDRESS_LIMIT)
     return ExtentSet.from_runs(parts)
