@@ -127,7 +127,7 @@ async def _query_master(
     query: Callable[[MasterConnection, Sequence[Request]], Iterator[Result]],
     requests: Sequence[Request],
 ) -> dict[Request, Result]:
-    """Leave out the requests from the first one that failed.
+    """Leave out the first page that fails, and all later ones.
 
     The proxy forwards one request of a connection at a time, so a page takes several connections.
     One thread serves them: with one each, every reply costs a contended acquisition of the GIL.
@@ -142,7 +142,7 @@ async def _query_master(
                 )
                 for i in range(0, len(page), MAX_REQUEST_COUNT)
             ]
-            results.update(zip(page, itertools.chain(*replies), strict=True))
+            results.update(list(zip(page, itertools.chain(*replies), strict=True)))
 
     try:
         for start in range(0, len(requests), EXTENTS_PER_QUERY):
