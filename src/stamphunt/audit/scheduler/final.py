@@ -125,7 +125,7 @@ class FinalAudit:
     @property
     def first_read_seconds(self) -> float:
         """Infinity before the first read. An earlier coordinator's reads followed its plan."""
-        if self._plan and self.resumed_counts != BlockCounts():
+        if self._plan and self.resumed_counts != self._count_omitted_blocks(self._plan):
             return self._plan.generation.seconds
         return math.inf if self.scan_begin_seconds is None else self.scan_begin_seconds
 
