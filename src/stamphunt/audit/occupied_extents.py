@@ -26,11 +26,11 @@ _MAX_ENCODED_BYTES = 768 << 10  # the metadata store's limit is 1 MiB
 
 
 @dataclass(frozen=True)
-class ExtentSet:
+class ExtentRuns:
     runs: Ranges  # of extent numbers
 
     @classmethod
-    def from_runs(cls, parts: list[Ranges]) -> "ExtentSet":
+    def from_runs(cls, parts: list[Ranges]) -> "ExtentRuns":
         """The runs may overlap, in any order."""
         starts = np.sort(np.concatenate([part.starts for part in parts]))
         ends = np.sort(np.concatenate([part.ends for part in parts]))
@@ -43,7 +43,7 @@ class ExtentSet:
     def __len__(self) -> int:
         return int(self._ranks[-1])
 
-    def includes(self, other: "ExtentSet") -> bool:
+    def includes(self, other: "ExtentRuns") -> bool:
         return self.runs.intersect(other.runs).count_blocks() == len(other)
 
     def get_numbers(self, first_rank: int, end_rank: int) -> Int64Array:
@@ -72,9 +72,9 @@ class ExtentSet:
 
 
 @lru_cache(maxsize=1)
-def decode_extent_set(data: bytes) -> ExtentSet:
+def decode_extent_runs(data: bytes) -> ExtentRuns:
     bounds = np.cumsum(np.frombuffer(zstandard.decompress(data), "<i8"))
-    return ExtentSet(Ranges(bounds[::2], bounds[1::2]))
+    return ExtentRuns(Ranges(bounds[::2], bounds[1::2]))
 
 
 async def find_occupied_extents(
@@ -82,7 +82,7 @@ async def find_occupied_extents(
     geometry: Geometry,
     needs_listing: bool,
     on_reply: Callable[[], None] = lambda: None,
-) -> ExtentSet | None:
+) -> ExtentRuns | None:
     """Return None if all extents are tracked or occupied, or without an ExtentLister.
 
     The set has each file's first and last extent, and may have further holes. Without
@@ -115,13 +115,13 @@ async def find_occupied_extents(
             break
         parts.append(Ranges(numbers, numbers + 1))
         on_reply()
-    occupied = ExtentSet.from_runs(parts)
+    occupied = ExtentRuns.from_runs(parts)
     return occupied if len(occupied) < geometry.period else None
 
 
 async def _find_written_extents(
     environment: AuditEnvironment, geometry: Geometry, on_reply: Callable[[], None]
-) -> ExtentSet:
+) -> ExtentRuns:
     """After each search, some extents count as written. Their number doubles in a dense area."""
     layout, judges = environment.context.spec.layout, environment.judges
     firsts = np.arange(0, geometry.period, per_file := geometry.extents_per_file)
@@ -139,7 +139,7 @@ async def _find_written_extents(
         first_numbers, last_numbers = map(
             geometry.get_extents, (batch.ranges.starts, batch.ranges.ends - 1)
         )
-        found = ExtentSet.from_runs([Ranges(first_numbers, last_numbers + 1)])
+        found = ExtentRuns.from_runs([Ranges(first_numbers, last_numbers + 1)])
         parts.append(found.runs)
         on_reply()
         if not len(remaining := remaining.clip(end, ADDRESS_LIMIT)):
@@ -150,4 +150,4 @@ async def _find_written_extents(
         end_extent = min(first + skipped_count, geometry.period)
         parts.append(Ranges(np.array([first]), np.array([end_extent])))
         remaining = remaining.clip(geometry.get_start_address(end_extent), ADDRESS_LIMIT)
-    return ExtentSet.from_runs(parts)
+    return ExtentRuns.from_runs(parts)

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from stamphunt.audit import occupied_extents
-from stamphunt.audit.occupied_extents import ExtentSet, decode_extent_set
+from stamphunt.audit.occupied_extents import ExtentRuns, decode_extent_runs
 from stamphunt.audit.scope import Ranges
 from stamphunt.model.layout import make_address
 from tests.support.audit import start_cluster
@@ -92,12 +92,12 @@ async def test_written_extents_are_audited_but_do_not_suffice_without_a_listing(
 
 def test_set_that_is_too_long_to_save_grows_by_its_narrowest_gaps(monkeypatch):
     numbers = np.random.default_rng(1).integers(1 << 25, size=10_000)
-    extents = ExtentSet.from_runs([Ranges(numbers, numbers + 2), Ranges(numbers, numbers + 1)])
-    decoded = decode_extent_set(extents.encode())
+    extents = ExtentRuns.from_runs([Ranges(numbers, numbers + 2), Ranges(numbers, numbers + 1)])
+    decoded = decode_extent_runs(extents.encode())
     assert np.array_equal(
         np.concatenate([*decoded.iterate_pages()]), np.union1d(numbers, numbers + 1)
     )
     monkeypatch.setattr(occupied_extents, "_MAX_ENCODED_BYTES", 20_000)
     assert len(data := extents.encode()) <= 20_000
-    assert decode_extent_set(data).includes(extents)
-    assert not extents.includes(decode_extent_set(data))
+    assert decode_extent_runs(data).includes(extents)
+    assert not extents.includes(decode_extent_runs(data))

@@ -29,7 +29,7 @@ class FinalPlan(Struct, frozen=True):
     part_count: int
     generation: Generation
     uses_tokens: bool = False
-    extents: bytes = b""  # an encoded ExtentSet, if the parts have only those. The others are holes
+    extents: bytes = b""  # encoded ExtentRuns, if the parts have only those. The others are holes
 
 
 class PartRecord(Struct, array_like=True):

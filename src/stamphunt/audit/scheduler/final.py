@@ -19,7 +19,7 @@ import numpy as np
 from msgspec import structs
 
 from stamphunt.audit.heal_follower import HealFollower
-from stamphunt.audit.occupied_extents import ExtentSet, decode_extent_set, find_occupied_extents
+from stamphunt.audit.occupied_extents import ExtentRuns, decode_extent_runs, find_occupied_extents
 from stamphunt.audit.scheduler.checkpoints import AuditCheckpoints, FinalPlan, decode_record
 from stamphunt.audit.scheduler.client_files import ClientFileCheck
 from stamphunt.audit.scheduler.comparator import Comparator
@@ -306,7 +306,7 @@ class FinalAudit:
                 self._step = f"the placement ({error})"
                 await asyncio.sleep(RETRY_SECONDS)
 
-    async def _wait_for_extents(self, geometry: Geometry, needs_listing: bool) -> ExtentSet | None:
+    async def _wait_for_extents(self, geometry: Geometry, needs_listing: bool) -> ExtentRuns | None:
         self._step, has_failed = "the list of the stored extents", False
 
         def note_reply() -> None:
@@ -324,10 +324,10 @@ class FinalAudit:
         return None
 
     def _create_plan(
-        self, geometry: Geometry, generation: Generation, extents: ExtentSet | None
+        self, geometry: Geometry, generation: Generation, extents: ExtentRuns | None
     ) -> FinalPlan:
         locator, encoded = self._environment.locator, extents.encode() if extents else b""
-        extent_count = len(decode_extent_set(encoded)) if encoded else geometry.period
+        extent_count = len(decode_extent_runs(encoded)) if encoded else geometry.period
         if self._probed_ranges is not None:
             extent_count = len(np.unique(geometry.get_extents(self._probed_ranges.get_addresses())))
             part_count = -(-extent_count // EXTENTS_PER_QUERY)
@@ -348,10 +348,10 @@ class FinalAudit:
             )
             is_held = extent_group.select_overlapping(ranges)
             return Scope(Ranges(ranges.starts[is_held], ranges.ends[is_held]), extent_group)
-        extent_set = decode_extent_set(plan.extents) if plan.extents else None
-        count = len(extent_set) if extent_set else geometry.period
+        runs = decode_extent_runs(plan.extents) if plan.extents else None
+        count = len(runs) if runs else geometry.period
         first, end = (number * count // plan.part_count for number in (index, index + 1))
-        numbers = extent_set.get_numbers(first, end) if extent_set else np.arange(first, end)
+        numbers = runs.get_numbers(first, end) if runs else np.arange(first, end)
         ranges = Ranges.from_files(layout, layout.file_blocks)
         if geometry.period == layout.file_count * geometry.extents_per_file:
             bounds = numbers.item(0), numbers.item(-1) + 1
@@ -362,7 +362,7 @@ class FinalAudit:
         layout, count = self._spec.layout, 0
         if plan.extents:
             count = layout.file_count * layout.file_blocks
-            count -= decode_extent_set(plan.extents).count_blocks(plan.geometry, layout)
+            count -= decode_extent_runs(plan.extents).count_blocks(plan.geometry, layout)
         copy_count = count * self._spec.contract.replica_count
         return BlockCounts(compared=count, replicas_skipped=copy_count, passed_by_read_back=count)
 
@@ -505,5 +505,5 @@ class FinalAudit:
         self._deadline.note_progress()
 
 
-def _has_extents(plan: FinalPlan, extents: ExtentSet | None) -> bool:
-    return not plan.extents or bool(extents and decode_extent_set(plan.extents).includes(extents))
+def _has_extents(plan: FinalPlan, extents: ExtentRuns | None) -> bool:
+    return not plan.extents or bool(extents and decode_extent_runs(plan.extents).includes(extents))
