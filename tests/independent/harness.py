@@ -13,7 +13,7 @@ from tests.independent import oracle
 from tests.independent.stamps import make_stamp
 from tests.independent.store import READ_DEFECTS, REPLICAS
 from tests.support.plugins import install_adapters
-from tests.support.runs import Run, is_alive, run_command, wait_until
+from tests.support.runs import Run, run_command, wait_until
 from tests.support.unobserved import format_test_scenario
 
 ADAPTERS = {
@@ -117,10 +117,7 @@ class RecordedRun(Run):
         return processes
 
     def kill(self):
-        processes = self.list_processes()
-        self.process.kill()
-        self.process.wait()
-        wait_until(lambda: not any(map(is_alive, processes)))
+        super().kill()
         self.killed_paths = set(self.record_directory.iterdir())
 
     def kill_and_resume(self):

@@ -96,11 +96,12 @@ class DirectoryStore:
         }
 
     def reconnect_replica(self, should_heal):
+        """A heal copies whole files, so that it takes a negligible part of its window."""
         with self._lock:
             replica, self.lagging_replica = self.lagging_replica, None
-            for path, block in self.list_differing_blocks(replica) if should_heal else ():
-                data = self.read_replica(REPLICAS[0], path, block)
-                self.write_replicas(path, block, data, [replica])
+            for path in {path for path, _ in self._written_blocks} if should_heal else ():
+                data = (self.root / REPLICAS[0] / path).read_bytes()
+                self.write_replicas(path, 0, data, [replica])
 
     def flip_cold_bit(self, name, block):
         """Damage one replica of a prefilled block that no client uses."""

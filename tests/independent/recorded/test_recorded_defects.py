@@ -8,7 +8,7 @@ import pytest
 
 from tests.independent.harness import RecordedRun
 from tests.independent.store import READ_DEFECTS, WRITE_DEFECTS, DirectoryStore
-from tests.support.runs import run_command, wait_until
+from tests.support.runs import ENDLESS_LOAD, run_command, wait_until
 
 # A read that times out is abandoned, which would excuse an injected one.
 SETTINGS = {"duration": "7s", "workload": {"operation_timeout": "20s"}}
@@ -76,8 +76,7 @@ def test_one_flipped_bit_in_a_cold_block_of_one_replica_fails_the_run(tmp_path):
 def test_lagging_replica_is_pending_until_the_heal_window_has_passed(tmp_path, outcome):
     """The replica is healed inside the window, is not healed, or its fault never ends."""
     heal_window_seconds = 6
-    settings = {
-        "duration": "5s",
+    settings = ENDLESS_LOAD | {
         "contract": {"heal_window": heal_window_seconds, "late_write_window": "3s"},
         "audit": {"final_timeout": "20s" if outcome != "pending" else "5s"},
     }
@@ -86,6 +85,9 @@ def test_lagging_replica_is_pending_until_the_heal_window_has_passed(tmp_path, o
         run.wait_for_phase("load")
         assert run_command("fault", run.directory, "begin", "replica-2").returncode == 0
         store.lagging_replica = "replica-2"
+        write_count = len(store.received_writes)
+        wait_until(lambda: len(store.received_writes) > write_count + 1000)
+        run.finish_load()
         run.wait_for_phase("heal_window", "final_audit")
         differing_blocks = store.list_differing_blocks("replica-2")
         assert differing_blocks

@@ -8,6 +8,7 @@ import pytest
 
 from tests.independent.harness import RecordedRun, make_fault
 from tests.independent.store import DirectoryStore
+from tests.support.runs import list_effective_faults
 
 ALL_HISTORY_NODES = [0, 1, 2]
 
@@ -90,9 +91,10 @@ def test_no_write_reaches_the_store_before_its_intent_is_durable(tmp_path):
 
 
 def test_resumed_run_keeps_its_history(tmp_path):
-    faults = [make_fault(1, "kill", "server", [1], 2), make_fault(7, "power_loss", "checker", [0])]
+    faults = [make_fault(1, "kill", "server", [1], 3), make_fault(7, "power_loss", "checker", [0])]
     with RecordedRun(tmp_path) as run:
         run.start_scenario({"faults": faults})
+        run.wait_for_status(list_effective_faults)
         for seconds in (2, 5):
             run.wait_for_load_seconds(seconds)
             run.kill_and_resume()
