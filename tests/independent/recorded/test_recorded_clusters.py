@@ -4,8 +4,9 @@ from functools import partial
 
 from tests.independent.cluster_harness import Outage, RecordedClusterRun
 from tests.independent.store import WRITE_DEFECTS, DirectoryStore
+from tests.support.runs import ENDLESS_LOAD
 
-SETTINGS = {"duration": "11s"}
+MIN_LOAD_SECONDS = 11
 
 
 def test_reference_store_passes_while_machines_and_etcd_fail(tmp_path):
@@ -18,9 +19,9 @@ def test_reference_store_passes_while_machines_and_etcd_fail(tmp_path):
         Outage(9, "pause", "checker", 2, 2),
     ]
     with RecordedClusterRun(tmp_path) as run:
-        run.start_scenario(SETTINGS)
+        run.start_scenario(ENDLESS_LOAD)
         run.apply_outages(outages)
-        run.check_passing_run()
+        run.finish_load(MIN_LOAD_SECONDS).check_passing_run()
 
 
 def test_history_survives_an_old_disk_and_a_kill_of_every_machine(tmp_path):
@@ -34,16 +35,16 @@ def test_history_survives_an_old_disk_and_a_kill_of_every_machine(tmp_path):
         Outage(4, "kill", "coordinator", 0, 1),
     ]
     with DirectoryStore(tmp_path / "store") as store, RecordedClusterRun(tmp_path, store) as run:
-        run.start_scenario(SETTINGS)
+        run.start_scenario(ENDLESS_LOAD)
         run.apply_outages(outages)
-        run.check_passing_run()
+        run.finish_load(MIN_LOAD_SECONDS).check_passing_run()
 
 
 def test_client_host_that_returns_with_old_spools_causes_no_finding(tmp_path):
     with DirectoryStore(tmp_path / "store") as store, RecordedClusterRun(tmp_path, store) as run:
-        run.start_scenario(SETTINGS)
+        run.start_scenario(ENDLESS_LOAD)
         run.apply_outages([Outage(4, "roll_back", "client", 1, 1)])
-        run.check_passing_run()
+        run.finish_load(MIN_LOAD_SECONDS).check_passing_run()
 
 
 def test_defects_are_reported_after_the_loss_of_a_history_node(tmp_path):
@@ -53,14 +54,14 @@ def test_defects_are_reported_after_the_loss_of_a_history_node(tmp_path):
         Outage(3, "power_off", "checker", 0, None),
     ]
     with DirectoryStore(tmp_path / "store") as store, RecordedClusterRun(tmp_path, store) as run:
-        run.start_scenario(SETTINGS)
+        run.start_scenario(ENDLESS_LOAD)
         run.apply_outages(outages, [(2, partial(store.armed_defects.extend, WRITE_DEFECTS))])
-        run.check_failing_run()
+        run.finish_load(MIN_LOAD_SECONDS).check_failing_run()
 
 
 def test_an_outage_too_short_to_notice_does_not_use_up_the_heal_window(tmp_path):
     """The replica heals 5.5 s after its machine is back, and so keeps the contract of 6 s."""
-    settings = SETTINGS | {"contract": {"heal_window": "6s"}, "audit": {"interval": "0.5s"}}
+    settings = ENDLESS_LOAD | {"contract": {"heal_window": "6s"}, "audit": {"interval": "0.5s"}}
     with DirectoryStore(tmp_path / "store") as store, RecordedClusterRun(tmp_path, store) as run:
         run.start_scenario(settings)
         changes = [
@@ -68,4 +69,4 @@ def test_an_outage_too_short_to_notice_does_not_use_up_the_heal_window(tmp_path)
             (10, partial(store.reconnect_replica, True)),
         ]
         run.apply_outages([Outage(2, "pause", "server", 2, 2.5)], changes)
-        run.check_passing_run()
+        run.finish_load(MIN_LOAD_SECONDS).check_passing_run()
