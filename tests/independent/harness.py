@@ -38,6 +38,8 @@ BASE_SETTINGS = {
     },
 }
 
+# A judge that lags on a busy machine would pause the load, and shrink the sample of its writes.
+UNPAUSED_LOAD = {"checker": {"max_judge_lag": "60s"}}
 RECONNECT_SECONDS = 10  # from the end of a machine's outage until its scanner answers
 
 EXPECTED_KINDS = {
@@ -104,7 +106,7 @@ class RecordedRun(Run):
 
     def start_settings(self, settings, *arguments):
         path = self.directory.with_suffix(".toml")
-        path.write_text(format_test_scenario(settings))
+        path.write_text(format_test_scenario(merge_settings(UNPAUSED_LOAD, settings)))
         return self.start(path, *arguments)
 
     def select_processes(self, *prefixes):

@@ -40,7 +40,7 @@ def test_defects_just_before_a_checker_crash_are_reported(tmp_path, victim):
 
 def test_defects_while_all_judges_are_paused_are_reported(tmp_path):
     with DirectoryStore(tmp_path / "store") as store, RecordedRun(tmp_path, store) as run:
-        run.start_scenario({**SETTINGS, "checker": {"max_judge_lag": "60s"}})
+        run.start_scenario(SETTINGS)
         run.wait_for_load_seconds(1)
         judges = run.select_processes("judge-")
         for process in judges:

@@ -8,7 +8,7 @@ import pytest
 
 from tests.independent.harness import RecordedRun, make_fault
 from tests.independent.store import DirectoryStore
-from tests.support.runs import list_effective_faults
+from tests.support.runs import ENDLESS_LOAD, list_effective_faults
 
 ALL_HISTORY_NODES = [0, 1, 2]
 
@@ -54,14 +54,24 @@ SCHEDULES = {
 }
 
 
+def check_schedule(run, faults):
+    """The load lasts until its faults have ended, and it has had enough writes."""
+    event_count = sum(len(fault["nodes"]) for fault in faults if "phase" not in fault)
+
+    def have_faults_ended(status):
+        ended = [item for item in status["faults"] if item["planned"] and item["end_seconds"]]
+        return len(ended) >= event_count
+
+    run.start_scenario(ENDLESS_LOAD | {"faults": faults}).wait_for_status(have_faults_ended)
+    run.finish_load(8).check_passing_run()
+
+
 @pytest.mark.parametrize("name", SCHEDULES)
 def test_reference_store_passes_with_a_complete_history(tmp_path, name):
     if name == "partitions" and (os.geteuid() or not shutil.which("nft")):
         pytest.skip("partitions need root and nftables")
     with RecordedRun(tmp_path) as run:
-        seconds = max(8, *(fault["at"] + fault["duration"] for fault in SCHEDULES[name]))
-        run.start_scenario({"duration": seconds, "faults": SCHEDULES[name]})
-        run.check_passing_run()
+        check_schedule(run, SCHEDULES[name])
     injected = {(fault["action"], fault["role"]) for fault in run.verdict["faults"]}
     assert injected >= {(fault["action"], fault["role"]) for fault in SCHEDULES[name]}
 
@@ -70,8 +80,7 @@ def test_reference_store_passes_with_a_complete_history(tmp_path, name):
 def test_store_without_fences_passes_with_a_complete_history(tmp_path, name):
     faults = [fault for fault in SCHEDULES[name] if fault["role"] != "server"]
     with DirectoryStore(tmp_path / "store") as store, RecordedRun(tmp_path, store) as run:
-        run.start_scenario({"faults": faults})
-        run.check_passing_run()
+        check_schedule(run, faults)
 
 
 def test_no_write_reaches_the_store_before_its_intent_is_durable(tmp_path):
