@@ -25,7 +25,7 @@ from tests.support.real_stores import (
     enter_store,
     read_example,
 )
-from tests.support.runs import Run, has_enough_load, run_command
+from tests.support.runs import Run, has_enough_load, list_effective_faults, run_command
 from tests.support.unobserved import format_test_scenario
 
 BLOCK_SIZE = 4096
@@ -39,6 +39,8 @@ SINGLE_OUTAGES = {
         for action in ("kill", "pause")
     ],
 }
+# A drawn sequence can take a heal window, so the first few may all have the same action.
+TEMPLATES_THEN_DRAWS = SINGLE_OUTAGES | {"fault_generator": {"max_steps": 2}}
 
 
 def start_example(directory, store_name, scenario_name, **overrides):
@@ -59,6 +61,11 @@ def list_generated_actions(status):
     """Return the actions of the generated faults that have ended, and have met writes."""
     events = [event for event in status["faults"] if event["sequence_id"] and event["end_seconds"]]
     return {event["action"] for event in events if event["confirmed"] and event["block_writes"]}
+
+
+def has_drawn_fault(status):
+    """The faults of a template have no class."""
+    return any(event["sequence_class"] for event in list_effective_faults(status))
 
 
 def verify_changed_byte(directory, path, offset, server, known_blocks=()):
@@ -95,7 +102,7 @@ def verify_changed_byte_on_brick(directory, brick_number):
     [
         ("moosefs", SINGLE_OUTAGES),
         ("gluster", SINGLE_OUTAGES | {"contract": {"heal_window": "40s"}}),
-        ("cephfs", {"fault_generator": {"max_steps": 2}, "contract": {"heal_window": "40s"}}),
+        ("cephfs", TEMPLATES_THEN_DRAWS | {"contract": {"heal_window": "40s"}}),
     ],
     ids=["moosefs", "gluster", "cephfs"],
 )
@@ -108,6 +115,8 @@ def test_store_passes_generated_faults_while_it_rebalances(
     with start_example(tmp_path, store_name, "kills", **overrides) as run:
         run.wait_for_load_seconds(15)
         run.wait_for_status(lambda status: list_generated_actions(status) == {"kill", "pause"})
+        if not overrides["fault_generator"].get("repeat"):
+            run.wait_for_status(has_drawn_fault)
         # Generated outages can cover nearly all of a short load, and they block the clients.
         run.wait_for_status(lambda status: has_enough_load(status, margin_seconds=10))
         run_command("finish", run.directory)
