@@ -147,6 +147,7 @@ def test_lost_history_is_inconclusive_and_causes_no_finding(tmp_path):
         verdict = run.start("--resume").wait_for_verdict("inconclusive")
     assert verdict["finding_count"] == 0
     assert any("history was lost" in reason for reason in verdict["reasons"])
+    assert verdict["phase"] == "done", verdict["reasons"]
 
 
 def test_unplanned_server_crash_enters_the_timeline(tmp_path):

@@ -196,8 +196,8 @@ class ShardJudge:
     ) -> list[Event]:
         events: list[Event] = []
         while (start := replay.stage.log_position) < end_position:
-            end = min(start + _CHUNK_RECORDS, end_position)
-            for log_position, records in [*await reader.read_ranges(start, end), (end, None)]:
+            ranges, end = await reader.read_chunk(start, min(start + _CHUNK_RECORDS, end_position))
+            for log_position, records in [*ranges, (min(end, end_position), None)]:
                 if log_position > replay.stage.log_position:
                     replay.skip_gap(log_position)
                 if records is not None:

@@ -90,6 +90,12 @@ class LogReader:
 
     async def read_ranges(self, position: int, end: int) -> list[tuple[int, RecordArray]]:
         """Return the log position and the records of each range that is not lost."""
+        return (await self.read_chunk(position, end))[0]
+
+    async def read_chunk(
+        self, position: int, end: int
+    ) -> tuple[list[tuple[int, RecordArray]], int]:
+        """Return the result of `read_ranges`, and `end` or the end of a gap that covers it."""
         ranges: list[tuple[int, list[RecordArray]]] = [(position, [])]
         while position < end:
             try:
@@ -102,4 +108,4 @@ class LogReader:
                 await asyncio.sleep(0.05)  # a new leader may not know the committed position yet
             ranges[-1][1].append(records)
             position += len(records)
-        return [(start, concatenate_rows(parts)) for start, parts in ranges if parts]
+        return [(start, concatenate_rows(parts)) for start, parts in ranges if parts], position
