@@ -8,7 +8,7 @@ import pytest
 import uvloop
 
 from tests.support.admission import wait_for_idle_processors
-from tests.support.durations import read_durations, record_duration
+from tests.support.durations import draw_start_fraction, read_durations, record_duration
 
 SLOW_DIRECTORIES = [Path(__file__).parent / name for name in ("end_to_end", "independent")]
 MAX_QUICK_SECONDS = 5
@@ -30,7 +30,7 @@ def pytest_addoption(parser):
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(config, items):
-    """Mark the slow tests, and give parallel workers the longest tests first."""
+    """Mark the slow tests, and order the tests of parallel workers."""
     durations = read_durations()
     for item in items:
         if item.get_closest_marker("slow") or is_slow_by_kind(item):
@@ -42,6 +42,13 @@ def pytest_collection_modifyitems(config, items):
             item.add_marker("slow")
     if hasattr(config, "workerinput"):
         items.sort(key=lambda item: -durations.get(item.name, 0))
+        items.sort(
+            key=lambda item: (
+                draw_start_fraction(item.name, durations[item.name])
+                if item.get_closest_marker("slow")
+                else 1
+            )
+        )
 
 
 def is_slow_by_kind(item):
