@@ -14,12 +14,12 @@ from tests.support.fault_simulation import create_event
 FIRST = LocatedExtent((0, 1, 2), version=1)
 
 
-def record_queries(queries, events=(), server_count=5):
+def record_queries(queries, events=(), server_count=5, first=FIRST):
     faults = SimpleNamespace(health=ReplicaSetHealth(10, {}), get_time=lambda: seconds)
     index = SimpleNamespace(locations={}, tracked_count=1)
     spec = SimpleNamespace(contract=Contract(heal_window=10), server_names="s" * server_count)
     arrivals = CopyArrivals(spec, faults, index)
-    for seconds, location in [(1, FIRST), *queries]:
+    for seconds, location in [(1, first), *queries]:
         for event in events:
             if event.begin_seconds <= seconds:
                 faults.health.apply_event(event)
@@ -58,6 +58,26 @@ def test_replacement_has_the_window_of_the_fault_that_cost_its_copy(short_querie
 def test_copy_at_the_first_query_may_replace_one_of_a_faulty_server():
     wipe = create_event(4, 0, 0.5, "wipe_disk", heal_window=100)
     assert record_queries([], [wipe]).compute_deadline(0, 2) == 100.5
+
+
+def test_old_stamp_at_the_first_query_is_no_unfinished_replacement():
+    arrivals = record_queries([], [create_event(4, 0, None, "kill")])
+    assert arrivals.compute_deadline(0, 2) == math.inf
+    assert arrivals.compute_deadline(0, 2, has_stamp=True) == 11
+
+
+@pytest.mark.parametrize(
+    ("version", "listed_servers", "earlier_servers", "expected"),
+    [(1, [], (), 11), (0, [4], (), 11), (0, [], (), math.inf), (1, [4], (4,), math.inf)],
+)
+def test_equal_table_of_an_earlier_process_rules_out_a_replacement(
+    version, listed_servers, earlier_servers, expected
+):
+    location = LocatedExtent((0, 1, 2), version=version)
+    arrivals = record_queries([], [create_event(4, 0, None, "kill")], first=location)
+    arrivals._index.get_servers = lambda: [0, 1, 2, *listed_servers]
+    arrivals.restore_first_query(earlier_servers)
+    assert arrivals.compute_deadline(0, 2) == expected
 
 
 def test_shortage_counts_from_the_last_change_of_its_location():

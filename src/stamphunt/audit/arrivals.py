@@ -1,6 +1,6 @@
 """Since when the store has listed each copy, so that the final audit gives a new one its window.
 
-No I/O and no durable state: before its first query, this process may have missed any move.
+No I/O: before its first query, this process may have missed any move.
 Times are run seconds.
 """
 
@@ -49,6 +49,25 @@ class CopyArrivals:
                     self._record_arrivals(extent, previous, location)
                 self._record_shortage(extent, previous, location)
 
+    def get_unhealed_servers(self) -> Servers:
+        """Return those whose copies the store may have replaced before the first query."""
+        return (self._first_query.departed or ()) if self._first_query else ()
+
+    def restore_first_query(self, unhealed_servers: Servers) -> None:
+        """An earlier process got the same table, and this result of `get_unhealed_servers`.
+
+        Without versions, a copy may have moved to an unlisted server and back since.
+        """
+        assert self._first_query is not None
+        is_versioned = all(item.version for item in self._index.locations.values())
+        listed = set(self._index.get_servers())
+        departed = tuple(
+            server
+            for server in self.get_unhealed_servers()
+            if server in unhealed_servers or not (is_versioned or server in listed)
+        )
+        self._first_query = self._first_query._replace(departed=departed)
+
     def is_tracked(self, extent: int) -> bool:
         return extent < self._index.tracked_count
 
@@ -72,10 +91,13 @@ class CopyArrivals:
             )
         )
 
-    def compute_deadline(self, extent: int, server: int, has_source: bool = True) -> float:
+    def compute_deadline(
+        self, extent: int, server: int, has_source: bool = True, has_stamp: bool = False
+    ) -> float:
         """Return from when the copy on `server` must be right.
 
         Without `has_source`, no copy is right, so a move before the first query explains nothing.
+        With `has_stamp`, the copy has an old stamp, which no unfinished replacement leaves.
         """
         change = self._arrivals.get(extent, {}).get(server)
         location = self._index.locations.get(extent)
@@ -86,7 +108,9 @@ class CopyArrivals:
         seconds, departed = change or self._first_query or (math.inf, ())
         health, window = self._faults.health, self._contract.heal_window
         deadline = health.compute_deadline(None if change else servers, seconds, window)
-        return deadline if departed == () else max(deadline, health.get_heal_deadline(departed))
+        if departed == () or (has_stamp and change is None):
+            return deadline
+        return max(deadline, health.get_heal_deadline(departed))
 
     def _describe_first_query(self) -> LocationChange:
         """Any copy may replace one of a server that has not healed yet."""

@@ -130,11 +130,13 @@ class Auditor:
 
     async def follow_heals(self, is_loading: bool = True) -> None:
         """Report the heal rule's violations, and release healed servers, until cancelled."""
-        cache = self._environment.locator.cache
-        coroutines: list[Coroutine[Any, Any, None]] = [self._release_servers(), cache.follow()]
-        coroutines.append(self._copies.checkpoints.run())
-        if self._is_durable:
-            coroutines.append(track_table_changes(self._environment.context, cache))
+        locator = self._environment.locator
+        coroutines: list[Coroutine[Any, Any, None]] = [
+            self._release_servers(),
+            locator.cache.follow(),
+            self._copies.checkpoints.run(),
+            track_table_changes(self._environment.context, locator, self._is_durable),
+        ]
         if self._has_observers:
             scrubber = Scrubber(self._environment, self._recoveries, self._heals)
             coroutines += [self._heals.run(), scrubber.run(is_loading)]

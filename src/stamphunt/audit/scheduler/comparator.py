@@ -12,6 +12,7 @@ import math
 import secrets
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
+from functools import partial
 
 import numpy as np
 from msgspec import structs
@@ -322,10 +323,14 @@ class Comparator:
         is_valid = await self._confirm_locations(extent_map, generation_seconds, start_seconds)
         is_void[has_wrong] |= ~is_valid[indexes]
         is_proven = is_wrong & ~is_void
-        is_proven[:, has_wrong] &= np.where(
-            found.select_illegal().all(axis=0),
-            self._select_arrived(extent_map, start_seconds, has_source=False)[:, indexes],
-            self._select_arrived(extent_map, start_seconds, has_source=True)[:, indexes],
+        select_arrived = partial(self._select_arrived, extent_map, start_seconds)
+        is_proven[:, has_wrong] &= np.select(
+            [found.select_illegal().all(axis=0), found.contents > ZEROS],
+            [
+                select_arrived(has_source=False)[:, indexes],
+                select_arrived(has_stamp=True)[:, indexes],
+            ],
+            select_arrived()[:, indexes],
         )
         locator = self._environment.locator
         client = self._environment.context.get_singleton(PlacementClient)
@@ -375,7 +380,7 @@ class Comparator:
         copy, the copies that have been on their server for long enough to be right.
         """
         is_valid = await self._confirm_locations(extent_map, generation_seconds, start_seconds)
-        return is_valid, self._select_arrived(extent_map, start_seconds, has_source=True)
+        return is_valid, self._select_arrived(extent_map, start_seconds)
 
     async def _confirm_locations(
         self, extent_map: ExtentMap, generation_seconds: float, start_seconds: float
@@ -387,10 +392,16 @@ class Comparator:
         is_due = environment.compute_due_times(extent_map, generation_seconds) <= start_seconds
         return is_due & extent_map.mark_unchanged(current)
 
-    def _select_arrived(self, extent_map: ExtentMap, seconds: float, has_source: bool) -> BoolArray:
+    def _select_arrived(
+        self,
+        extent_map: ExtentMap,
+        seconds: float,
+        has_source: bool = True,
+        has_stamp: bool = False,
+    ) -> BoolArray:
         arrivals, extents = self._environment.locator.arrivals, extent_map.extent_group.numbers
         deadlines = [
-            [arrivals.compute_deadline(extent, server, has_source) for server in location.servers]
-            for extent, location in zip(extents.tolist(), extent_map.locations, strict=True)
+            [arrivals.compute_deadline(extent, key, has_source, has_stamp) for key in item.servers]
+            for extent, item in zip(extents.tolist(), extent_map.locations, strict=True)
         ]
         return seconds >= np.array(deadlines).T
