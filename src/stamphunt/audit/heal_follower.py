@@ -227,17 +227,20 @@ class HealFollower:
         for item in new:
             known[item.found.address] = item.position, False
             self._reported_seconds[item.found.address] = now
-        healed = [
+        repaired = [
             item
             for (address, position), item in by_position.items()
-            if item.heal_duration is not None and known.get(address) == (position, False)
+            if item.healed_at and known.get(address) == (position, False)
             if not self._was_read_back(address)
         ]
+        # The read-back may begin while the rule waits for the fault watermark.
+        self._reported_seconds |= {item.found.address: math.inf for item in repaired}
+        healed = [item for item in repaired if item.heal_duration is not None]
         await self._report_blocks(healed, is_healed=True)
         known |= {item.found.address: (item.position, True) for item in healed}
         for (address, _), item in by_position.items():
             (self._watched.add if item.is_watched else self._watched.discard)(address)
-        if healed or any(item.is_watched for item in new):
+        if repaired or any(item.is_watched for item in new):
             self._progress_seconds = self._faults.get_time()
 
     async def _report_blocks(self, violations: list[ReplicaViolation], is_healed: bool) -> None:

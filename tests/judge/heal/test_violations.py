@@ -52,6 +52,7 @@ def test_late_heal_is_timed_at_its_read(contents):
     log.read(40, STALE)
     log.update(41)
     log.read(44.99, contents)
+    log.update(46)
     assert get_violation(log).heal_duration == pytest.approx(40e9)
     assert get_heal_times(log) == (1, 0, 40)
 
@@ -70,6 +71,29 @@ def test_repair_by_another_event_is_no_late_heal(repair):
     assert get_heal_times(log)[1:] == (1, 11)
 
 
+@pytest.mark.parametrize(
+    ("fault_begin", "expected_duration"), [(15.105, None), (17, None), (19.5, 14.01e9)]
+)
+def test_late_heal_waits_for_the_record_of_a_fault_before_it(fault_begin, expected_duration):
+    log = create_violated_log()
+    log.read(19, RIGHT)
+    log.update(20, watermark_seconds=16)
+    log.read(20.5, RIGHT)
+    assert (get_violation(log).is_watched, get_violation(log).heal_duration) == (True, None)
+    assert not build_report(log.checker).is_settled
+    log.fault(fault_begin, fault_begin + 1)
+    log.update(22)
+    assert not get_violation(log).is_watched
+    assert get_violation(log).heal_duration == pytest.approx(expected_duration)
+
+
+def test_repair_without_a_later_watermark_is_no_late_heal():
+    log = create_violated_log()
+    log.read(19, RIGHT)
+    log.finish(has_watermark=False)
+    assert (get_violation(log).is_watched, get_violation(log).heal_duration) == (False, None)
+
+
 @pytest.mark.parametrize("has_fault", [False, True])
 def test_copy_that_a_fault_of_its_unknown_holder_restores_is_no_late_heal(has_fault):
     log = HealLog()
@@ -81,6 +105,7 @@ def test_copy_that_a_fault_of_its_unknown_holder_restores_is_no_late_heal(has_fa
     if has_fault:
         log.fault(15, 16, server=2)
     log.read(17, RIGHT)
+    log.update(18)
     assert (get_violation(log).heal_duration is None) == has_fault
 
 
@@ -162,6 +187,7 @@ def test_overdue_missing_copy_makes_every_server_a_suspect_until_it_is_decided()
     log.update(31)
     assert compute_backlog(log.index).suspect_servers == []
     log.read(32, RIGHT, MOVED)
+    log.update(33)
     assert get_violation(log).heal_duration == pytest.approx(12.01e9)
 
 

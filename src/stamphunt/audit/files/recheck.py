@@ -318,6 +318,8 @@ class ScriptRecheckQueue:
             for copy in kept.values():
                 copy.read_seconds = begin_seconds if copy.finding else copy.read_seconds
         else:
+            if any(copy.finding for copy in previous.values()):
+                await environment.refresh_faults()  # an unreported crash may have repaired it
             heals = (self._build_late_heal(suspect.entry, copy) for copy in previous.values())
             findings = list(filter(None, heals))
             count = sum(map(self._was_excused, previous.values()))

@@ -21,7 +21,6 @@ from stamphunt.judge.heal.copies import (
 from stamphunt.judge.heal.deadlines import (
     Bound,
     FaultHistory,
-    ServerScope,
     compute_resolution,
     compute_retention,
     convert_seconds,
@@ -171,6 +170,8 @@ class HealChecker:
         if outage and state.period and state.period.has_scripted_files:
             state.coordinator_outages.append(outage)
         self._update_heals(intervals)
+        for address in list(state.violations.repaired):
+            self._decide_late_heal(address)
         self._decide_blocks()
         self._open_unacknowledged_writes()
         if now >= state.swept_at + compute_resolution(self.window):
@@ -343,7 +344,7 @@ class HealChecker:
     def _is_reported(self, block: BlockObligation, server: int, content: int) -> bool:
         """A heal, a later fault, or a write that can cause `content` anew, ends a violation."""
         violation = self.state.violations.by_address.get(block.address)
-        if violation is None or violation.heal_duration is not None:
+        if violation is None or violation.healed_at:
             return False
         position = violation.position
         is_rewritten = (
@@ -373,28 +374,43 @@ class HealChecker:
         self, read: ReplicaObservation, found: BlockObservation, history: BlockState, is_match: bool
     ) -> None:
         """A write, or the recovery from another fault, can repair a copy that would never heal."""
-        faults, violation = self.state.faults, self.state.violations.by_address[found.address]
+        violations = self.state.violations
+        if (violation := violations.by_address[found.address]).healed_at:
+            return
         is_written = history.flags or history.changed_position > violation.position
         read_contents = {found.get_content(server) for server in found.list_read_servers()}
         if {*violation.wrong_servers} <= {*found.list_read_servers()}:  # a peer may be unread
             is_match = len(read_contents) == 1 and read_contents <= {*history.stamps}
-        scope: ServerScope = violation.servers
-        if violation.lacks_copy:  # any server may have lost the copy
+        if violation.lacks_copy:
             assert self.state.period is not None
-            is_written, scope = False, None
+            is_written = False
             is_match = len(found.location.servers) >= self.state.period.replica_count
-        if faults.has_fault_between(scope, violation.position, read.end.time):
-            self.state.violations.end_watch(found.address)
-        elif is_written or (is_match and read.begin > violation.position):
-            duration = faults.compute_heal_duration(violation.since, scope, read.end.time)
-            self.state.violations.end_watch(
-                found.address, None if is_written else duration, read.end.time
-            )
-            for heal in filter(None, map(self.state.fault_heals.get, violation.fault_ids)):
-                heal.unhealed_count -= 1
-                if not is_written:
-                    heal.has_late_heal = True
-                    heal.record_duration(duration)
+        if self.state.faults.has_fault_during(violation.scope, violation.position, read.end.time):
+            violations.end_watch(found.address)
+        elif is_written:
+            self._record_repair(violation, None)
+        elif is_match and read.begin > violation.position:
+            violations.mark_repaired(found.address, read.end.time)
+            self._decide_late_heal(found.address)
+
+    def _decide_late_heal(self, address: int) -> None:
+        """It waits until the log has every fault that began before the block was right."""
+        faults, violation = self.state.faults, self.state.violations.by_address[address]
+        scope, healed_at = violation.scope, violation.healed_at
+        if faults.has_fault_during(scope, violation.position, healed_at):
+            self.state.violations.end_watch(address)
+        elif faults.get_watermark(scope) >= healed_at:
+            duration = faults.compute_heal_duration(violation.since, scope, healed_at)
+            self._record_repair(violation, duration)
+
+    def _record_repair(self, violation: ReplicaViolation, heal_duration: int | None) -> None:
+        """Without `heal_duration`, a write has replaced the block."""
+        self.state.violations.end_watch(violation.found.address, heal_duration)
+        for heal in filter(None, map(self.state.fault_heals.get, violation.fault_ids)):
+            heal.unhealed_count -= 1
+            if heal_duration is not None:
+                heal.has_late_heal = True
+                heal.record_duration(heal_duration)
 
     def _expire_watches(self, oldest_position: int) -> None:
         violations = self.state.violations

@@ -203,6 +203,11 @@ class FaultHistory(Struct, dict=True):
         """Return whether a fault of `servers` began after `start`, and not after `end`."""
         return any(start < item[0] <= end for item in self._list_fault_times(Bound.LATEST, servers))
 
+    def has_fault_during(self, servers: ServerScope, start: int, end: int) -> bool:
+        """Like `has_fault_between`, but a fault that lasted beyond `start` counts too."""
+        times = self._list_fault_times(Bound.LATEST, servers)
+        return any(item.begin <= end and item.end > start for item in times)
+
     def iterate_faults(self, servers: ServerScope) -> Iterator[FaultInterval]:
         """A fault of several `servers` is repeated."""
         for intervals_by_id in _select_intervals(self.faults, servers):

@@ -46,7 +46,7 @@ def build_report(checker: HealChecker, first_index: int = 0, instance_id: str = 
         return HealReport()
     count = len(state.closed_blocks) + len(checker.get_unread_writes())
     is_settled = not count and all(item.is_unfenced for item in state.open_blocks.values())
-    is_settled &= all(
+    is_settled &= not state.violations.repaired and all(
         item.sampled_at is not None or item.fault.end is None or item.is_superseded(state.faults)
         for item in state.fault_heals.values()
     )

@@ -5,7 +5,7 @@ import itertools
 from msgspec import Struct, structs
 
 from stamphunt.judge.heal.copies import BlockState, classify_copy
-from stamphunt.judge.heal.deadlines import convert_seconds
+from stamphunt.judge.heal.deadlines import ServerScope, convert_seconds
 from stamphunt.judge.heal.records import NO_SERVER, BlockObservation
 from stamphunt.model.content import MISSING
 
@@ -33,12 +33,17 @@ class ReplicaViolation(Struct, frozen=True, array_like=True):
     fault_ids: tuple[str, ...] = ()  # whose heals it violates
     is_watched: bool = False  # it is read again, and can still become a late heal
     heal_duration: int | None = None  # of a late heal
-    healed_at: int = 0
+    healed_at: int = 0  # the end of the read that found it right, even if a fault repaired it
     sequence: int = 0  # of its last change
 
     @property
     def lacks_copy(self) -> bool:
         return NO_SERVER in self.wrong_servers
+
+    @property
+    def scope(self) -> ServerScope:
+        """The servers whose faults can repair it. Any server may have lost a missing copy."""
+        return None if self.lacks_copy else self.servers
 
     def can_heal(self) -> bool:
         """Return whether the wrong copies are stale or absent, and another one is right."""
@@ -63,6 +68,7 @@ class ViolationTable(Struct):
 
     by_address: dict[int, ReplicaViolation] = {}  # in the order of their sequence numbers
     watched: dict[int, None] = {}  # addresses, the oldest first
+    repaired: dict[int, None] = {}  # those of `watched` that wait for the fault watermark
     next_sequence: int = 0
     first_sequence: int = 0  # no later one was dropped
     byte_count: int = 0
@@ -75,13 +81,17 @@ class ViolationTable(Struct):
         self._set_violation(structs.replace(violation, is_watched=violation.can_heal()))
         if len(self.by_address) > MAX_VIOLATIONS:
             dropped = self.by_address.pop(next(iter(self.by_address)))
-            self.watched.pop(dropped.found.address, None)
+            self._remove_watch(dropped.found.address)
             self.first_sequence = dropped.sequence + 1
 
-    def end_watch(self, address: int, heal_duration: int | None = None, now: int = 0) -> None:
+    def mark_repaired(self, address: int, now: int) -> None:
+        self._set_violation(structs.replace(self.by_address[address], healed_at=now))
+        self.repaired[address] = None
+
+    def end_watch(self, address: int, heal_duration: int | None = None) -> None:
         violation = self.by_address[address]
         self._set_violation(
-            structs.replace(violation, is_watched=False, heal_duration=heal_duration, healed_at=now)
+            structs.replace(violation, is_watched=False, heal_duration=heal_duration)
         )
 
     def list_changes(self, first_sequence: int) -> list[ReplicaViolation]:
@@ -93,8 +103,12 @@ class ViolationTable(Struct):
     def _set_violation(self, violation: ReplicaViolation) -> None:
         address = violation.found.address
         self.by_address.pop(address, None)
-        self.watched.pop(address, None)
+        self._remove_watch(address)
         self.by_address[address] = structs.replace(violation, sequence=self.next_sequence)
         self.next_sequence += 1
         if violation.is_watched:
             self.watched[address] = None
+
+    def _remove_watch(self, address: int) -> None:
+        self.watched.pop(address, None)
+        self.repaired.pop(address, None)
