@@ -28,7 +28,7 @@ async def test_copy_is_reported_again_only_if_a_fault_extends_its_damage(
     reporter.build_finding = lambda _entry, illegal, source, _inspection: create_script_finding(
         source, illegal.violation.start, get_last_events()
     )
-    queue, suspect = ScriptRecheckQueue(environment), _Suspect(Mock(), set())
+    queue, suspect = ScriptRecheckQueue(environment, Mock()), _Suspect(Mock(), set())
     queue._get_deadline = lambda _: 0.0
     queue._create_copy = lambda _, illegal, location: _WrongCopy(illegal, location, 0, [], 0, False)
     for offset, fault in [(9, KILL)] * 4 + [(later_offset, last_fault)] * 4:

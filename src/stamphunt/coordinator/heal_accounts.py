@@ -1,6 +1,6 @@
 """Opens and closes the heal rule's period in every shard's log, and collects its results.
 
-The accounts decide no verdict yet, so no wait here can end a run.
+No wait here can end a run: what a shard has not decided by then is unobserved.
 """
 
 import asyncio
@@ -91,7 +91,6 @@ class HealAccounts:
             contract.heal_window,
             contract.replica_count,
             self._spec.scenario.verdict.max_stall_fraction,
-            has_scripted_files=self._spec.layout.script_shard_count > 0,
         )
         records = encode_message(MessageType.OBSERVATION_PERIOD, period, now.time)
         await gather_results(self._journal.append(shard, records) for shard in self._shards)

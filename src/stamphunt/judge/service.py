@@ -18,7 +18,7 @@ from stamphunt.journal.client import JournalClient
 from stamphunt.judge import protocol
 from stamphunt.judge.events import count_page_events
 from stamphunt.judge.follower import ShardFollower
-from stamphunt.judge.heal.reports import GET_HEAL_REPORT, HealReport, build_report
+from stamphunt.judge.heal.reports import GET_HEAL_REPORT, GET_OPEN_SCRIPTS, HealReport, OpenScripts, build_report, list_open_scripts
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.memory import release_unused_memory
 from stamphunt.judge.operation_index.decisive import find_decisive_operations
@@ -75,6 +75,7 @@ class JudgeService:
         register(protocol.GET_WRITES_SINCE, lambda request, _: self._get_writes_since(*request))
         register(protocol.EXPLAIN_BLOCK, lambda request, _: self._explain_block(*request))
         register(GET_HEAL_REPORT, lambda request, _: self._get_heal_report(*request))
+        register(GET_OPEN_SCRIPTS, lambda request, _: self._list_open_scripts(*request))
         register(protocol.GET_EVENTS, lambda request, _: self._get_events(request))
         register(protocol.EXPORT_CHECKPOINT, lambda request, _: self._export_checkpoint(*request))
         register(protocol.READ_FILE, lambda request, _: self._read_file(*request))
@@ -166,6 +167,10 @@ class JudgeService:
     async def _get_heal_report(self, shard: int, min_position: int, first_index: int) -> HealReport:
         state = await self._get_follower(shard).get_state(min_position)
         return build_report(state.heal.checker, first_index, state.heal.instance_id)
+
+    async def _list_open_scripts(self, shard: int, min_position: int) -> OpenScripts:
+        state = await self._get_follower(shard).get_state(min_position)
+        return list_open_scripts(state.heal.checker)
 
     async def _get_block_states(
         self, shard: int, min_position: int, addresses: Int64Array

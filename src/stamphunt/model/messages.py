@@ -32,6 +32,7 @@ class MessageType(IntEnum):
     OBSERVATION = 3
     AUDIT_VIOLATIONS = 4  # a list of `judge.heal.violations.ReplicaViolation`
     READ_BACK_REPLIES = 5  # `judge.results.ReadBackReplies`
+    SCRIPT_COMPARISONS = 6  # `judge.heal.scripts.ScriptComparisons`
 
 
 class Message(NamedTuple):

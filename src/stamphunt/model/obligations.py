@@ -37,6 +37,7 @@ class AccountName(StrEnum):
     HEALS = "heals"  # one obligation per server fault
     SAMPLED_WRITES = "sampled_writes"
     MISSING_COPIES = "missing_copies"
+    SCRIPTED_COPIES = "scripted_copies"
     SCRIPTED_REPLIES = "scripted_replies"
     FAILED_CALLS = "failed_calls"
 

@@ -10,6 +10,7 @@ from random import Random
 
 from msgspec import Struct, field, structs
 
+from stamphunt.audit.files.comparison_log import ComparisonLog
 from stamphunt.audit.files.deferral import (
     MAX_DEFERRED_ENTRY_COUNT,
     MAX_REFERENCE_COUNT,
@@ -18,6 +19,7 @@ from stamphunt.audit.files.deferral import (
 )
 from stamphunt.audit.files.environment import FileAuditEnvironment
 from stamphunt.audit.files.errors import count_errors, has_failed_step
+from stamphunt.audit.files.inspection import SuspectScript
 from stamphunt.audit.files.read_back import ReadBackResolver
 from stamphunt.audit.files.recheck import ScriptRecheckQueue
 from stamphunt.audit.files.suspects import resolve_observation
@@ -104,6 +106,7 @@ class ScriptShardAuditor:
         journal: JournalClient,
         queue: ScriptRecheckQueue,
         resolver: ReadBackResolver,
+        comparisons: ComparisonLog,
     ) -> None:
         self._environment = environment
         self._context = context = environment.context
@@ -112,6 +115,7 @@ class ScriptShardAuditor:
         self._journal = journal
         self._queue = queue
         self._resolver = resolver
+        self._comparisons = comparisons
         self._stored = _open_progress(context.metadata, shard)
         self._progress = _ShardProgress()
         self._is_loaded = False
@@ -121,7 +125,9 @@ class ScriptShardAuditor:
         has_early_checks = (
             self._spec.scenario.audit.interval and self._spec.contract.compare_replicas
         )
-        self._ended = deque[ScriptEntry](maxlen=_MAX_EARLY_SCRIPTS if has_early_checks else 0)
+        # Each with whether it was in the log before this process first reached its end.
+        self._ended = deque[tuple[ScriptEntry, bool]](maxlen=_MAX_EARLY_SCRIPTS * bool(has_early_checks))
+        self._has_caught_up = False
         self._audit = FileEvidence()
         self._sample: list[ScriptEntry] = []  # of the scripts that were read back
         self._read_count = 0
@@ -177,13 +183,27 @@ class ScriptShardAuditor:
 
     async def check_ended_scripts(self) -> None:
         """Compare the copies of the scripts that have just ended, until cancelled."""
+        await self._comparisons.is_restored.wait()
         while True:
-            check = ScriptCheck(list(self._ended), _EARLY_CHECK_SECONDS, is_early=True)
+            ended, entries = list(self._ended), [entry for entry, _ in self._ended]
             self._ended.clear()
-            if check.entries:
+            if ended:
+                check = ScriptCheck(entries, _EARLY_CHECK_SECONDS, is_early=True)
                 result = await self._call_worker(COMPARE_SCRIPTS, check, self._check_timeout)
-                self._queue.add_early_suspects(result.suspects)
+                self._record_comparisons(ended[: result.script_count], result.suspects)
+            self._comparisons.record_progress(self._shard, entries)
             await asyncio.sleep(_POLL_SECONDS)
+
+    def _record_comparisons(
+        self, compared: list[tuple[ScriptEntry, bool]], suspects: list[SuspectScript]
+    ) -> None:
+        by_id = {item.entry.script_id: item for item in suspects}
+        for entry, is_inherited in compared:
+            end_seconds = self._comparisons.compute_end_time(entry, is_inherited)
+            if suspect := by_id.get(entry.script_id):
+                self._queue.add_early_suspect(suspect, end_seconds)
+            elif not self._comparisons.record_match(self._shard, entry, is_inherited):
+                self._queue.add_early_suspect(SuspectScript(entry, []), end_seconds, is_late=True)
 
     async def finish_judging(self) -> None:
         """After the drain: journal the load's faults, and judge everything before them."""
@@ -420,7 +440,8 @@ class ScriptShardAuditor:
                 self._record_unknown_steps(page.ended)
             counts = functools.reduce(FileEvidence.merge_evidence, results, page.counts)
             progress.cursor, progress.counts = page.cursor, progress.counts.merge_evidence(counts)
-            self._ended += page.ended
+            self._ended += ((entry, not self._has_caught_up) for entry in page.ended)
+            self._has_caught_up |= page.is_last
             return page.is_last
 
     def _record_unknown_steps(self, last_entries: list[ScriptEntry]) -> None:

@@ -1,11 +1,11 @@
 """Rechecks the scripts whose copies differ, until they match or their heal deadline has passed.
 
 Nobody tracks the placement of scripted files, so a wrong copy may have just arrived, or may still
-get an unknown step. Like an undecided block, it gets a heal window from when it was first seen.
+get an unknown step. Unless earlier reads rule that out, it gets a heal window from when it was
+first seen. That concerns only findings: the heal rule decides whether a heal was in time.
 """
 
 import asyncio
-import contextlib
 import itertools
 import math
 from dataclasses import dataclass, field
@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from msgspec import msgpack, structs
 
+from stamphunt.audit.files.comparison_log import ComparisonLog
 from stamphunt.audit.files.environment import FileAuditEnvironment
 from stamphunt.audit.files.inspection import FileExtent, ScriptInspection, SuspectScript
 from stamphunt.audit.timeouts import (
@@ -27,6 +28,7 @@ from stamphunt.judge.files.final_state import is_within_file
 from stamphunt.judge.files.identity import ScriptId
 from stamphunt.judge.files.observations import IllegalAnswer
 from stamphunt.judge.files.rule import ViolationKind
+from stamphunt.judge.heal.scripts import CopyState, ScriptRead
 from stamphunt.model.accounting import UncheckedReason
 from stamphunt.model.findings import Finding, FindingKind
 from stamphunt.model.scripted_files import FileLocation
@@ -35,6 +37,8 @@ from stamphunt.transport.method import RpcError
 
 _MAX_SUSPECTS = 4_000
 _MAX_EARLY_SUSPECTS = 2_000  # the final audit finds those that do not fit
+_MAX_UNREAD_SUSPECTS = _MAX_EARLY_SUSPECTS // 2  # beyond it, no further one waits for its server
+_MIN_READ_SPACING_SECONDS = 0.2  # around a deadline
 _MIN_DELAY_SECONDS = 0.5
 _MAX_DELAY_SECONDS = 30.0
 _DELAY_FRACTION = 0.25  # of the time for which a copy has been wrong
@@ -77,14 +81,33 @@ class _Suspect:
     inspection: ScriptInspection = field(default_factory=ScriptInspection)
     needs_direct_reads: bool = False  # its copies could not be read through the page cache
     call_deadline: float = -math.inf  # when the last step of its killed writer has timed out
+    located_seconds: float = math.inf  # every inspection since has returned the same locations
+    end_seconds: float = 0.0  # of the script, for the heal rule
+    needs_obligation: bool = False  # even if it is right, because it is compared late
+    has_obligation: bool = False  # the heal rule waits for its reads
+
+    @property
+    def has_unknown_step(self) -> bool:
+        return self.entry.outcome in (ScriptOutcome.RUNNING, ScriptOutcome.FAILED)
+
+    def get_state(self) -> CopyState:
+        copies = self.list_unreported()
+        if any(copy.finding for copy in self.copies.values()):
+            return CopyState.REPORTED
+        if not copies:
+            return CopyState.UNREAD if self.inspection.errors else CopyState.RIGHT
+        if self.has_unknown_step or all(copy.illegal.is_tail for copy in copies):
+            return CopyState.UNDECIDED
+        return CopyState.MISSING if self.inspection.unlisted_counts else CopyState.WRONG
 
     def list_unreported(self) -> list[_WrongCopy]:
         return [copy for copy in self.copies.values() if not (copy.finding or copy.is_beyond_file)]
 
 
 class ScriptRecheckQueue:
-    def __init__(self, environment: FileAuditEnvironment) -> None:
+    def __init__(self, environment: FileAuditEnvironment, comparisons: ComparisonLog) -> None:
         self._environment = environment
+        self._comparisons = comparisons
         self._spec = environment.spec
         self._faults = environment.faults
         self._suspects: dict[ScriptId, _Suspect] = {}
@@ -110,11 +133,21 @@ class ScriptRecheckQueue:
     def _is_final(self) -> bool:
         return self._final_audit_begun.is_set()
 
-    def add_early_suspects(self, entries: list[SuspectScript]) -> None:
-        count, context = max(0, _MAX_EARLY_SUSPECTS - len(self._tasks)), self._environment.context
-        count_exemption(context, UncheckedReason.RECHECK_LIMIT, len(entries) - count)
-        for entry in entries[:count]:
-            self._add_suspect(entry)
+    def add_early_suspect(
+        self, script: SuspectScript, end_seconds: float, is_late: bool = False
+    ) -> None:
+        if len(self._tasks) >= _MAX_EARLY_SUSPECTS:
+            count_exemption(self._environment.context, UncheckedReason.RECHECK_LIMIT)
+        elif suspect := self._add_suspect(script):
+            suspect.end_seconds, suspect.needs_obligation = end_seconds, is_late
+
+    def resume_scripts(self, entries: list[ScriptEntry]) -> None:
+        """Continue with the open obligations of an earlier coordinator."""
+        for entry in entries:
+            if not self._is_final:
+                self._add_suspect(SuspectScript(entry, []))
+            if suspect := self._suspects.get(entry.script_id):
+                suspect.has_obligation = True
 
     def begin_final_audit(self) -> None:
         """From now on, reads bypass the page cache, and each recheck has a timeout."""
@@ -145,34 +178,72 @@ class ScriptRecheckQueue:
                     seconds[server] = min(seconds.get(server, math.inf), suspect.entry.seconds)
         return seconds
 
-    def _add_suspect(self, script: SuspectScript) -> None:
-        if (script_id := script.entry.script_id) not in self._tasks:
-            suspect = self._suspects[script_id] = _Suspect(
-                script.entry, set(script.corrupt_extents)
-            )
-            if script.entry.outcome is ScriptOutcome.RUNNING:
-                timeout = self._spec.scenario.workload.operation_timeout
-                suspect.call_deadline = self._faults.get_time() + timeout
-            self._tasks[script_id] = asyncio.create_task(self._resolve_suspect(suspect))
+    def _add_suspect(self, script: SuspectScript) -> _Suspect | None:
+        """Return None if the queue has the script already."""
+        if (script_id := script.entry.script_id) in self._tasks:
+            return None
+        suspect = self._suspects[script_id] = _Suspect(script.entry, set(script.corrupt_extents))
+        if script.entry.outcome is ScriptOutcome.RUNNING:
+            timeout = self._spec.scenario.workload.operation_timeout
+            suspect.call_deadline = self._faults.get_time() + timeout
+        self._tasks[script_id] = asyncio.create_task(self._resolve_suspect(suspect))
+        return suspect
 
     async def _resolve_suspect(self, suspect: _Suspect) -> None:
         while not self._is_final:
             await self._inspect_suspect(suspect, is_final=False)
+            self._record_read(suspect, suspect.get_state(), self._opens_obligation(suspect))
             if not all(copy.is_beyond_file for copy in suspect.copies.values()):
                 await self._wait_for_recheck(suspect)
-            elif suspect.inspection.errors and not suspect.needs_direct_reads:
-                # A direct read could hide a missing fsync, so it waits like that of a block.
-                suspect.needs_direct_reads = True
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(self._spec.contract.heal_window):
-                        await self._final_audit_begun.wait()
-            else:
-                count = bool(suspect.inspection.errors)
-                count_exemption(self._environment.context, UncheckedReason.RECHECK_LIMIT, count)
+            elif not suspect.inspection.errors:
                 break
+            elif suspect.needs_direct_reads and not (
+                suspect.has_obligation and self._is_healing(suspect)
+            ):
+                count = not suspect.has_obligation
+                count_exemption(self._environment.context, UncheckedReason.RECHECK_LIMIT, count)
+                self._record_read(suspect, CopyState.ABANDONED)
+                break
+            else:
+                suspect.needs_direct_reads = True
+                await self._wait_for_direct_read(suspect)
         if self._is_final:
             await self._audit_suspect(suspect)
         del self._suspects[suspect.entry.script_id], self._tasks[suspect.entry.script_id]
+
+    def _is_healing(self, suspect: _Suspect) -> bool:
+        servers = suspect.inspection.list_servers() or None
+        return self._faults.health.get_heal_deadline(servers) > self._faults.get_time()
+
+    def _opens_obligation(self, suspect: _Suspect) -> bool:
+        """A script that merely could not be read joins the sample only on a faulty server."""
+        if suspect.has_obligation or suspect.get_state() == CopyState.REPORTED:
+            return False
+        if suspect.needs_obligation or suspect.list_unreported():
+            return True
+        is_unread = bool(suspect.inspection.errors and suspect.inspection.locations)
+        return is_unread and len(self._tasks) <= _MAX_UNREAD_SUSPECTS and self._is_healing(suspect)
+
+    def _record_read(self, suspect: _Suspect, state: CopyState, is_first: bool = False) -> None:
+        if is_first or suspect.has_obligation:
+            entry, servers = suspect.entry, tuple(sorted(suspect.inspection.list_servers()))
+            times = self._faults.get_time(), suspect.end_seconds
+            read = ScriptRead(entry.script_id, state, servers, *times, entry if is_first else None)
+            self._comparisons.record_read(read)
+            suspect.has_obligation = not state.is_final
+
+    async def _wait_for_direct_read(self, suspect: _Suspect) -> None:
+        """It could hide a missing fsync, so it waits like that of a block."""
+        health, window = self._faults.health, self._spec.contract.heal_window
+        start_seconds, servers = self._faults.get_time(), suspect.inspection.list_servers() or None
+        while not self._is_final:
+            await asyncio.sleep(_MIN_DELAY_SECONDS)
+            due_seconds = start_seconds + window
+            if suspect.has_obligation:
+                fault_end = health.get_last_fault_end(servers)
+                due_seconds = max(start_seconds + window / 4, fault_end + window / 2)
+            if self._faults.get_time() >= due_seconds:
+                return
 
     async def _audit_suspect(self, suspect: _Suspect) -> None:
         health, script_id = self._faults.health, suspect.entry.script_id
@@ -181,6 +252,7 @@ class ScriptRecheckQueue:
         for read_count in itertools.count():
             locations, read_seconds = suspect.inspection.locations, self._faults.get_time()
             await self._inspect_suspect(suspect, is_final=True)
+            self._record_read(suspect, suspect.get_state())
             inspection, is_waiting = suspect.inspection, bool(suspect.list_unreported())
             servers = inspection.list_servers()
             digests |= inspection.compute_digests(script_id)
@@ -225,7 +297,9 @@ class ScriptRecheckQueue:
             due_seconds = min(due_times, default=start_seconds)
             if is_final:
                 due_seconds = min(due_seconds, start_seconds + get_final_timeout(self._spec) / 8)
-            await asyncio.sleep(_MIN_DELAY_SECONDS)
+            deadlines = map(self._get_deadline, () if is_final else suspect.list_unreported())
+            remaining = min(deadlines, default=math.inf) - self._faults.get_time()
+            await asyncio.sleep(min(max(remaining, _MIN_READ_SPACING_SECONDS), _MIN_DELAY_SECONDS))
             if self._faults.get_time() >= due_seconds:
                 return
 
@@ -265,14 +339,6 @@ class ScriptRecheckQueue:
                 return math.inf
         return max(deadlines)
 
-    def _was_excused(self, copy: _WrongCopy) -> bool:
-        """Return whether only faults on other servers kept the copy's last read from being due."""
-        health, servers = self._faults.health, copy.location.servers
-        window = self._spec.contract.heal_window
-        own = health.compute_deadline(servers, copy.window_start_seconds, window)
-        own = max(own, health.get_heal_deadline(servers))
-        return not copy.finding and own < copy.read_seconds < self._get_deadline(copy)
-
     async def _read_copies(self, suspect: _Suspect, is_cached: bool) -> ScriptInspection:
         """Corrupt bytes may show only in some reads, so one correct read does not clear them."""
         for _ in range(MAX_CONFIRMING_READS if suspect.corrupt_extents else 1):
@@ -288,7 +354,10 @@ class ScriptRecheckQueue:
         """Report a copy that two reads after its deadline found wrong, at the same location."""
         environment, begin_seconds = self._environment, self._faults.get_time()
         is_cached = not (is_final or suspect.needs_direct_reads or self._is_due(suspect))
-        inspection = suspect.inspection = await self._read_copies(suspect, is_cached)
+        inspection = await self._read_copies(suspect, is_cached)
+        if is_final or inspection.locations != suspect.inspection.locations:
+            suspect.located_seconds = self._faults.get_time()
+        suspect.inspection = inspection
         previous, suspect.copies = suspect.copies, {}
         candidates: list[tuple[_WrongCopy, float]] = []
         items = [(key, item) for key, answers in inspection.copies.items() for item in answers]
@@ -322,8 +391,6 @@ class ScriptRecheckQueue:
                 await environment.refresh_faults()  # an unreported crash may have repaired it
             heals = (self._build_late_heal(suspect.entry, copy) for copy in previous.values())
             findings = list(filter(None, heals))
-            count = sum(map(self._was_excused, previous.values()))
-            count_exemption(environment.context, UncheckedReason.FAULT_ON_OTHER_SERVER, count)
         if any(self._get_deadline(copy) <= seconds for copy, seconds in candidates):
             await environment.refresh_faults()
             confirmed = []
@@ -379,11 +446,14 @@ class ScriptRecheckQueue:
         ]
         earlier_deadline = health.get_heal_deadline(None, ended_only=True)
         actions = {event.action for event in health.get_recent_events(entry.begin_seconds)}
-        now = self._faults.get_time()
+        follows_command, first_seconds = "command" in actions, self._faults.get_time()
         may_be_running = is_diverged or illegal.violation.kind is ViolationKind.TOO_FEW_COPIES
         call_deadline = suspect.call_deadline if may_be_running else -math.inf
+        may_be_new = not location.version and (follows_command or self._environment.may_move_copies())
+        if not (may_be_new or may_be_running or suspect.has_unknown_step or illegal.is_tail):
+            first_seconds = min(first_seconds, suspect.located_seconds)
         return _WrongCopy(
-            illegal, location, now, event_ids, earlier_deadline, "command" in actions, call_deadline
+            illegal, location, first_seconds, event_ids, earlier_deadline, follows_command, call_deadline
         )
 
     def _build_late_heal(self, entry: ScriptEntry, copy: _WrongCopy) -> Finding | None:

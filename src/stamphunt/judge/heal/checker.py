@@ -11,7 +11,6 @@ import numpy as np
 from msgspec import Struct, field, structs
 
 from stamphunt.judge.heal.changes import BlockChanges
-from stamphunt.judge.heal.coordinator_outages import CoordinatorOutage, detect_outage
 from stamphunt.judge.heal.copies import (
     BlockState,
     has_equal_legal_copies,
@@ -33,6 +32,12 @@ from stamphunt.judge.heal.records import (
     BlockObservation,
     ObservationPeriod,
     ReplicaObservation,
+)
+from stamphunt.judge.heal.scripts import (
+    CopyState,
+    ScriptComparisons,
+    ScriptObligations,
+    apply_script_read,
 )
 from stamphunt.judge.heal.violations import (
     ReplicaViolation,
@@ -78,7 +83,7 @@ class PeriodChange(NamedTuple):
     log_position: int
 
 
-HealRecord = RecordArray | FaultUpdate | JudgedObservation | PeriodChange | ReplicaViolation
+HealRecord = RecordArray | FaultUpdate | JudgedObservation | PeriodChange | ReplicaViolation | ScriptComparisons
 
 
 class HealState(Struct):
@@ -98,7 +103,7 @@ class HealState(Struct):
     heal_results: list[tuple[str, str, HealResult | None]] = []  # with a fault's ID and action
     violations: ViolationTable = field(default_factory=ViolationTable)
     counted_extents: dict[int, HealResult] = {}  # the last result of each in MISSING_COPIES
-    coordinator_outages: list[CoordinatorOutage] = []  # only in a run with scripted files
+    scripts: ScriptObligations = field(default_factory=ScriptObligations)
     covered_write_count: int = 0  # of the writes that an observation has covered
     sampled_write_count: int = 0  # of those that were in its sample
 
@@ -131,6 +136,8 @@ class HealChecker:
         elif self.is_observing and isinstance(record, ReplicaViolation):
             self._apply_audit_violation(record)
             self.changes.add_address(record.found.address)
+        elif self.is_observing and isinstance(record, ScriptComparisons):
+            self._apply_scripts(record)
         elif self.is_observing and isinstance(record, np.ndarray):
             self.state.unread_writes += record.tobytes()
         results, self._results = self._results, []
@@ -163,12 +170,9 @@ class HealChecker:
 
     def _apply_faults(self, update: FaultUpdate) -> None:
         state, now = self.state, update.created_at.time
-        outage = detect_outage(state.faults.table.updated_at.time, update)
         intervals = state.faults.apply_update(update)
         if not self.is_observing:
             return
-        if outage and state.period and state.period.has_scripted_files:
-            state.coordinator_outages.append(outage)
         self._update_heals(intervals)
         for address in list(state.violations.repaired):
             self._decide_late_heal(address)
@@ -184,13 +188,36 @@ class HealChecker:
             self._expire_watches(now - compute_watch_duration(self.window))
             self._decide_heals(state.faults.table.watermark.time)
             state.faults.remove_expired(state.faults.get_watermark(None), self.window)
-            self._remove_expired_outages(state.faults.get_watermark(None))
 
-    def _remove_expired_outages(self, watermark: int) -> None:
-        state, outages = self.state, self.state.coordinator_outages
-        begins = (heal.fault.begin.earliest.time for heal in state.fault_heals.values())
-        oldest = min([watermark, *begins])
-        state.coordinator_outages = [item for item in outages if item.end >= oldest]
+    def _apply_scripts(self, comparisons: ScriptComparisons) -> None:
+        scripts, (earliest, latest) = self.state.scripts, comparisons.origins
+        if comparisons.created_at <= scripts.last.created_at:
+            return
+        scripts.last = structs.replace(comparisons, reads=[])
+        self.state.faults.record_instant(comparisons.created_at)
+        self._add_count(AccountName.SCRIPTED_COPIES, ObligationResult.MET, comparisons.match_count)
+        for read in comparisons.reads:
+            key, now = read.script_id, latest + convert_seconds(read.end_seconds)
+            if read.entry and key not in scripts.open_scripts:
+                start = earliest + convert_seconds(read.changed_seconds)
+                address = -1 - (key.writer << 32 | key.number)
+                scripts.open_scripts[key] = read.entry, BlockObligation(address, start, start, now)
+            if key not in scripts.open_scripts:
+                continue
+            apply_script_read(block := scripts.open_scripts[key][1], read, now)
+            if read.state == CopyState.RIGHT:
+                self._close_obligation(block, now, is_overwritten=False)
+            elif read.state == CopyState.REPORTED:
+                result = HealResult(block.account, block.address, ObligationResult.VIOLATED)
+                self._record_result(block, result)
+            elif read.state == CopyState.ABANDONED:
+                self._abandon_block(block, block.reason, now)
+            if read.state.is_final:
+                del scripts.open_scripts[key]
+
+    def _list_open_obligations(self) -> list[BlockObligation]:
+        scripts = self.state.scripts.open_scripts.values()
+        return [*self.state.open_blocks.values(), *(item for _, item in scripts)]
 
     def _apply_observation(
         self, read: ReplicaObservation, states: Sequence[BlockState], position: int
@@ -421,6 +448,9 @@ class HealChecker:
 
     def _close_block(self, block: BlockObligation, time: int, is_overwritten: bool) -> None:
         del self.state.open_blocks[block.address]
+        self._close_obligation(block, time, is_overwritten)
+
+    def _close_obligation(self, block: BlockObligation, time: int, is_overwritten: bool) -> None:
         block.closed_at, block.is_overwritten = time, is_overwritten
         if not self._decide_block(block):
             self.state.closed_blocks.append(block)
@@ -555,7 +585,7 @@ class HealChecker:
         if not ends:
             return
         starts, last_end = dict[int, int](), max(ends.values())  # of the oldest block, by server
-        for block in state.open_blocks.values():
+        for block in self._list_open_obligations():
             if block.start <= last_end:
                 for server in block.servers or (NO_SERVER,):
                     starts[server] = min(block.start, starts.get(server, NEVER))
@@ -577,8 +607,6 @@ class HealChecker:
         for key in keys:
             heal = self.state.fault_heals.pop(key)
             result = heal.decide_result(self.state.faults)
-            if result and result.result == ObligationResult.MET and self._has_outage(heal):
-                result = HealResult(AccountName.HEALS, key, ObligationResult.UNOBSERVED)
             if self.state.failure and not (result and result.result == ObligationResult.VIOLATED):
                 unobserved = ObligationResult.UNOBSERVED
                 result = HealResult(AccountName.HEALS, key, unobserved, self.state.failure)
@@ -586,15 +614,11 @@ class HealChecker:
             self._results += filter(None, [result])
         self._index_heals()
 
-    def _has_outage(self, heal: FaultHeal) -> bool:
-        state = self.state
-        return any(item.affects_heal(heal, state.faults) for item in state.coordinator_outages)
-
     def _close_all(self, now: int) -> None:
         """A block that is not due yet is left to the final audit, and counts nowhere."""
         state = self.state
         self._decide_blocks(is_final=True)
-        for block in state.open_blocks.values():
+        for block in self._list_open_obligations():
             is_due = block.compute_deadline(state.faults, self.window, now).remaining <= 0
             if is_due or block.was_overdue:
                 is_excused = block.is_unfenced and not block.was_overdue
@@ -604,6 +628,6 @@ class HealChecker:
                 self._abandon_block(block, UnobservedReason.NOT_DUE, now)
         writes = self.get_unread_writes()
         self._expire_writes(writes[writes["position"] < now - self.window])
-        state.open_blocks, state.unread_writes = {}, bytearray()
+        state.open_blocks, state.scripts.open_scripts, state.unread_writes = {}, {}, bytearray()
         self._expire_watches(NEVER)
         self._close_heals(list(state.fault_heals))

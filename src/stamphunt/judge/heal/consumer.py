@@ -19,6 +19,7 @@ from stamphunt.judge.heal.checker import (
 from stamphunt.judge.heal.copies import BlockState
 from stamphunt.judge.heal.index import ObligationIndex
 from stamphunt.judge.heal.records import ObservationPeriod, ReplicaObservation
+from stamphunt.judge.heal.scripts import ScriptComparisons
 from stamphunt.judge.heal.violations import ReplicaViolation
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.ordering.ordered_judge import OrderedJudge
@@ -103,6 +104,8 @@ class HealConsumer:
                 states = list_block_states(self._ordered.judge, addresses)
                 self._apply_record(JudgedObservation(read, states, message.position))
                 self.work_seconds += time.monotonic() - started_at
+            case MessageType.SCRIPT_COMPARISONS:
+                self._apply_record(message.decode_value(ScriptComparisons))
             case MessageType.AUDIT_VIOLATIONS:
                 for violation in message.decode_value(list[ReplicaViolation]):
                     self._apply_record(violation)

@@ -67,6 +67,7 @@ class FaultHeal(Struct, array_like=True):
     heal_duration: int | None = None  # as in HealResult
     unhealed_count: int = 0  # violated blocks that are neither healed nor overwritten
     has_late_heal: bool = False
+    has_violated_block: bool = False  # the heals of scripted files are not timed
 
     @property
     def servers(self) -> tuple[int, ...]:
@@ -106,7 +107,8 @@ class FaultHeal(Struct, array_like=True):
         if (result := self._convert_result(faults, block, of)) is None:
             return False
         self.record_result(result, of.reason)
-        is_violated = result == ObligationResult.VIOLATED
+        is_violated = result == ObligationResult.VIOLATED and not block.is_script
+        self.has_violated_block |= is_violated
         if is_violated or (of.result == ObligationResult.MET and block.was_pending):
             self.record_duration(faults.compute_heal_duration(block.start, block.servers, of.time))
         self.unhealed_count += is_violated
@@ -170,8 +172,7 @@ class FaultHeal(Struct, array_like=True):
             self.record_result(result, reason)
         if self.worst is None or self.worst.result not in _TIMED_RESULTS:
             return self.worst
-        is_violated = self.worst.result == ObligationResult.VIOLATED
-        is_unhealed = is_violated and (self.unhealed_count > 0 or not self.has_late_heal)
+        is_unhealed = self.has_violated_block and (self.unhealed_count > 0 or not self.has_late_heal)
         return structs.replace(
             self.worst, heal_duration=self.heal_duration, is_unhealed=is_unhealed
         )

@@ -78,7 +78,7 @@ class HealResult(Struct, frozen=True, array_like=True):
 
 
 class BlockObligation(Struct, array_like=True):
-    address: int
+    address: int  # negative for a scripted file
     start: int  # of its heal window
     changed_position: int  # of the block. A later one means that a write has replaced it.
     opened_at: int
@@ -104,7 +104,13 @@ class BlockObligation(Struct, array_like=True):
     may_be_replacement: bool = False
 
     @property
+    def is_script(self) -> bool:
+        return self.address < 0
+
+    @property
     def account(self) -> AccountName:
+        if self.is_script:
+            return AccountName.SCRIPTED_COPIES
         return AccountName.MISSING_COPIES if self.has_lacked_copy else AccountName.SAMPLED_WRITES
 
     @property

@@ -29,7 +29,6 @@ class ObservationPeriod(Struct, frozen=True, array_like=True):
     heal_window_seconds: float
     replica_count: int
     max_stall_fraction: float = 0.5
-    has_scripted_files: bool = False
 
 
 class BlockObservation(Struct, frozen=True, array_like=True, gc=False):

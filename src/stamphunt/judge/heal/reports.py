@@ -5,9 +5,11 @@ from collections import Counter
 from msgspec import Struct
 
 from stamphunt.clock.machine import NANOSECONDS_PER_SECOND
+from stamphunt.judge.files.entries import ScriptEntry
 from stamphunt.judge.heal.checker import HealChecker
 from stamphunt.judge.heal.fault_heals import select_worse
 from stamphunt.judge.heal.obligation import HealResult
+from stamphunt.judge.heal.scripts import ScriptComparisons
 from stamphunt.model.heal_times import HealHistogram
 from stamphunt.model.obligations import (
     AccountName,
@@ -19,7 +21,7 @@ from stamphunt.model.obligations import (
 )
 from stamphunt.transport.method import Method
 
-HEAL_ACCOUNTS = AccountName.HEALS, AccountName.SAMPLED_WRITES, AccountName.MISSING_COPIES
+HEAL_ACCOUNTS = AccountName.HEALS, AccountName.SAMPLED_WRITES, AccountName.MISSING_COPIES, AccountName.SCRIPTED_COPIES
 
 
 class HealReport(Struct, frozen=True):
@@ -39,6 +41,19 @@ GET_HEAL_REPORT: Method[tuple[int, int, int], HealReport] = Method(
     "judge.get_heal_report", tuple[int, int, int], HealReport
 )
 
+OpenScripts = tuple[ScriptComparisons, list[ScriptEntry]]  # with the last message
+# (shard, min_position)
+GET_OPEN_SCRIPTS: Method[tuple[int, int], OpenScripts] = Method(
+    "judge.get_open_scripts", tuple[int, int], OpenScripts
+)
+
+
+def list_open_scripts(checker: HealChecker) -> OpenScripts:
+    scripts = checker.state.scripts
+    if not checker.is_observing:
+        return ScriptComparisons(), []
+    return scripts.last, [entry for entry, _ in scripts.open_scripts.values()]
+
 
 def build_report(checker: HealChecker, first_index: int = 0, instance_id: str = "") -> HealReport:
     state = checker.state
@@ -46,6 +61,7 @@ def build_report(checker: HealChecker, first_index: int = 0, instance_id: str = 
         return HealReport()
     count = len(state.closed_blocks) + len(checker.get_unread_writes())
     is_settled = not count and all(item.is_unfenced for item in state.open_blocks.values())
+    is_settled &= all(item.is_unfenced for _, item in state.scripts.open_scripts.values())
     is_settled &= not state.violations.repaired and all(
         item.sampled_at is not None or item.fault.end is None or item.is_superseded(state.faults)
         for item in state.fault_heals.values()
@@ -106,6 +122,8 @@ class HealTotals:
             name: sum((item.accounts.get(name, _EMPTY) for item in self.reports), _EMPTY)
             for name in HEAL_ACCOUNTS
         } | {AccountName.HEALS: sum(self.heals_by_action.values(), _EMPTY)}
+        if accounts[AccountName.SCRIPTED_COPIES] == _EMPTY:
+            del accounts[AccountName.SCRIPTED_COPIES]
         if not is_final:
             return accounts
         unobserved, reason = ObligationResult.UNOBSERVED, UnobservedReason.CHECKER_ERROR
