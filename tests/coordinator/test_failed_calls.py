@@ -13,8 +13,13 @@ from stamphunt.model.placement import ExtentState, LocatedExtent
 from stamphunt.model.scenario import Scenario
 from stamphunt.targets.placement_client import PlacementUnavailableError
 from stamphunt.workload.messages import UnlocatedOutcomes
+from tests.independent.heal.twins import apply_variants
 from tests.support.nodes import create_spec
-from tests.support.simulation.whole_run.large_cluster import LargeCase, enlarge_store
+from tests.support.simulation.whole_run.large_cluster import (
+    LargeCase,
+    enlarge_store,
+    slow_down_server,
+)
 from tests.support.simulation.whole_run.pool import run_cases
 from tests.support.workload import ScriptedTimeline
 
@@ -104,3 +109,12 @@ def test_errors_on_healthy_replica_sets_count_under_generated_faults(error_fract
     (result,) = run_cases([case], partial(enlarge_store, 48, error_fraction))
     assert (result.report.outcome, result.fault_log_errors) == (expected, [])
     assert ("max_error_fraction" in result.report.reasons[0]) == bool(error_fraction)
+
+
+@pytest.mark.slow
+def test_one_slow_machine_does_not_make_a_correct_store_inconclusive():
+    case = LargeCase(0, load_seconds=20.0, has_files=False, follow_ups=())
+    variants = partial(enlarge_store, 48), partial(slow_down_server, 0, 45)
+    (result,) = run_cases([case], partial(apply_variants, *variants))
+    assert result.report.outcome == "pass", result.report
+    assert result.report.obligations["heals"]["met"] >= 48 // 2

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from msgspec import Struct
 
+from stamphunt.judge.heal.deadlines import compute_resolution, convert_seconds
 from stamphunt.model.fault_event import collect_servers
 from stamphunt.model.placement_index import PlacementIndex
 from stamphunt.model.timeline import FaultView
@@ -33,6 +34,7 @@ class _Recovery:
 
     compared_seconds: float = -math.inf  # when a complete comparison of its data began
     healed_seconds: float = -math.inf  # since when it has had all writes up to its fault's end
+    missed_deadline: float = -math.inf  # the last one that a comparison of its data has missed
 
 
 class RecoveryTracker:
@@ -98,6 +100,17 @@ class RecoveryTracker:
         health = self._faults.health
         known_seconds = max(recovery.compared_seconds, health.get_verified_time(server))
         return health.get_last_damage_end(server) > known_seconds
+
+    def record_missed_deadline(self, server: int, is_cut: bool = False) -> bool:
+        """Return True, once per fault, if a read that ends now is too late, or with `is_cut`."""
+        health, recovery = self._faults.health, self._recoveries.get(server)
+        if recovery is None or recovery.missed_deadline >= health.get_last_damage_end(server):
+            return False
+        deadline = health.get_heal_deadline([server])
+        resolution = compute_resolution(convert_seconds(self._heal_window)) / convert_seconds(1)
+        if is_missed := is_cut or self._faults.get_time() > deadline + resolution:
+            recovery.missed_deadline = deadline
+        return is_missed
 
     def record_comparison(self, server: int, begin_seconds: float) -> None:
         """The data of `server` has been compared, and the observers have the differences."""

@@ -142,6 +142,7 @@ class EvidenceCollector:
             scenario_updates=self._updates,
             obligations=heal_accounts | self._obligations | components.files.get_obligations(),
             heals_by_action=components.heal_accounts.get_heals_by_action(),
+            sampled_server_count=self.exemptions.get(UncheckedReason.RECHECK_LIMIT, 0),
         )
 
     def build_fault_evidence(self) -> FaultEvidence | None:

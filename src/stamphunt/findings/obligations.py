@@ -27,6 +27,12 @@ def list_obligation_shortfalls(limits: VerdictSettings, evidence: RunEvidence) -
 def list_obligation_notes(spec: RunSpec, evidence: RunEvidence) -> Iterator[str]:
     """Yield the gaps that do not rule out `pass`."""
     yield from _describe_unobserved(spec.scenario.verdict, evidence, beyond_limit=False)
+    if count := evidence.sampled_server_count:
+        yield (
+            f"{count:,} time(s), only a sample of a server's blocks was compared by the heal "
+            "deadline of a wipe, a corruption or a command: another block that healed late, but "
+            "before its comparison, is not detected"
+        )
     is_disabled = spec.contract.compare_replicas and not spec.scenario.audit.interval
     if is_disabled and evidence.command == "run":
         yield (

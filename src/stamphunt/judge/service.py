@@ -18,7 +18,14 @@ from stamphunt.journal.client import JournalClient
 from stamphunt.judge import protocol
 from stamphunt.judge.events import count_page_events
 from stamphunt.judge.follower import ShardFollower
-from stamphunt.judge.heal.reports import GET_HEAL_REPORT, GET_OPEN_SCRIPTS, HealReport, OpenScripts, build_report, list_open_scripts
+from stamphunt.judge.heal.reports import (
+    GET_HEAL_REPORT,
+    GET_OPEN_SCRIPTS,
+    HealReport,
+    OpenScripts,
+    build_report,
+    list_open_scripts,
+)
 from stamphunt.judge.judge import Judge
 from stamphunt.judge.memory import release_unused_memory
 from stamphunt.judge.operation_index.decisive import find_decisive_operations

@@ -20,7 +20,7 @@ class UncheckedReason(StrEnum):
     # For `runtime.exemptions.count_exemption`. Each comment says what is counted.
     HEAL_WINDOW = "heal_window"  # unknown writes that appeared or disappeared within one
     FAULT_ON_OTHER_SERVER = "fault_on_other_server"  # late heals and errors that only it excuses
-    OUTSIDE_SAMPLE = "outside_sample"  # blocks and scripts not compared again after their read-back
+    OUTSIDE_SAMPLE = "outside_sample"  # blocks and scripts that a repeated check has left out
     REPEATED_MOVE = "repeated_move"  # moves after which the final audit did not compare again
     LARGE_HOLE = "large_hole"  # holes of scripted files that were read only near their ends
     FOREIGN_NAME = "foreign_name"  # listed names that belong to none of the judged scripts
@@ -28,7 +28,7 @@ class UncheckedReason(StrEnum):
     INCOMPLETE_READ = "incomplete_read"  # failed or skipped size checks
     PREFLIGHT_FILE = "preflight_file"  # its blocks whose copies were not compared at the end
     UNKNOWN_LOCATION = "unknown_location"  # extents that the polls leave out, and failed polls
-    RECHECK_LIMIT = "recheck_limit"  # suspect blocks and scripts that are left to the final audit
+    RECHECK_LIMIT = "recheck_limit"  # damaged servers that were only sampled at their deadlines
     BUSY_BLOCK = "busy_block"  # read-back replies that only an open or unknown write excuses
     REPLAY_LIMIT = "replay_limit"  # late outcomes that were too old for a replay
     BEYOND_FILE_SIZE = "beyond_file_size"  # copies of extents with wrong bytes only there

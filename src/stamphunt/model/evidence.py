@@ -153,6 +153,7 @@ class RunEvidence(Struct, kw_only=True):
     obligations: Obligations = {}
     scenario_updates: list[ScenarioUpdate] = []
     heals_by_action: HealsByAction = {}
+    sampled_server_count: int = 0  # the exemption RECHECK_LIMIT
 
     def sum_accounting(self, during_faults: bool = False) -> Accounting:
         """Add up the accounts of the blocks and of the scripted files."""

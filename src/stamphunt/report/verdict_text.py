@@ -177,7 +177,11 @@ def describe_heals(verdict: Verdict) -> str:
 def describe_heal_accounts(obligations: Obligations) -> str:
     return "; ".join(
         f"{name.replace('_', ' ')}: {describe_account(account, 'met', 'violated')}"
-        for name in (AccountName.SAMPLED_WRITES, AccountName.MISSING_COPIES, AccountName.SCRIPTED_COPIES)
+        for name in (
+            AccountName.SAMPLED_WRITES,
+            AccountName.MISSING_COPIES,
+            AccountName.SCRIPTED_COPIES,
+        )
         if (account := obligations.get(name)) and account.due_count
     )
 

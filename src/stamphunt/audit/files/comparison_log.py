@@ -43,7 +43,7 @@ class ComparisonLog:
         self._predecessor = ScriptComparisons()  # its last message
         self._stopped_seconds = 0.0  # between the predecessor and this process
         self._tick_seconds = self._pause_end_seconds = -math.inf
-        self.is_restored = asyncio.Event()
+        self.is_restored = asyncio.Event()  # it stays clear if no copy is compared during the load
 
     async def run(self, resume_scripts: Callable[[list[ScriptEntry]], None]) -> None:
         """`resume_scripts` gets those whose obligations a predecessor has left open."""

@@ -137,7 +137,7 @@ class ScriptRecheckQueue:
         self, script: SuspectScript, end_seconds: float, is_late: bool = False
     ) -> None:
         if len(self._tasks) >= _MAX_EARLY_SUSPECTS:
-            count_exemption(self._environment.context, UncheckedReason.RECHECK_LIMIT)
+            count_exemption(self._environment.context, UncheckedReason.OUTSIDE_SAMPLE)
         elif suspect := self._add_suspect(script):
             suspect.end_seconds, suspect.needs_obligation = end_seconds, is_late
 
@@ -201,7 +201,7 @@ class ScriptRecheckQueue:
                 suspect.has_obligation and self._is_healing(suspect)
             ):
                 count = not suspect.has_obligation
-                count_exemption(self._environment.context, UncheckedReason.RECHECK_LIMIT, count)
+                count_exemption(self._environment.context, UncheckedReason.OUTSIDE_SAMPLE, count)
                 self._record_read(suspect, CopyState.ABANDONED)
                 break
             else:
@@ -449,11 +449,19 @@ class ScriptRecheckQueue:
         follows_command, first_seconds = "command" in actions, self._faults.get_time()
         may_be_running = is_diverged or illegal.violation.kind is ViolationKind.TOO_FEW_COPIES
         call_deadline = suspect.call_deadline if may_be_running else -math.inf
-        may_be_new = not location.version and (follows_command or self._environment.may_move_copies())
+        may_be_new = not location.version and (
+            follows_command or self._environment.may_move_copies()
+        )
         if not (may_be_new or may_be_running or suspect.has_unknown_step or illegal.is_tail):
             first_seconds = min(first_seconds, suspect.located_seconds)
         return _WrongCopy(
-            illegal, location, first_seconds, event_ids, earlier_deadline, follows_command, call_deadline
+            illegal,
+            location,
+            first_seconds,
+            event_ids,
+            earlier_deadline,
+            follows_command,
+            call_deadline,
         )
 
     def _build_late_heal(self, entry: ScriptEntry, copy: _WrongCopy) -> Finding | None:

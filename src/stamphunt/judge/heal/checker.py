@@ -83,7 +83,14 @@ class PeriodChange(NamedTuple):
     log_position: int
 
 
-HealRecord = RecordArray | FaultUpdate | JudgedObservation | PeriodChange | ReplicaViolation | ScriptComparisons
+HealRecord = (
+    RecordArray
+    | FaultUpdate
+    | JudgedObservation
+    | PeriodChange
+    | ReplicaViolation
+    | ScriptComparisons
+)
 
 
 class HealState(Struct):

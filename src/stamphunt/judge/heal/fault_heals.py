@@ -172,7 +172,9 @@ class FaultHeal(Struct, array_like=True):
             self.record_result(result, reason)
         if self.worst is None or self.worst.result not in _TIMED_RESULTS:
             return self.worst
-        is_unhealed = self.has_violated_block and (self.unhealed_count > 0 or not self.has_late_heal)
+        is_unhealed = self.has_violated_block and (
+            self.unhealed_count > 0 or not self.has_late_heal
+        )
         return structs.replace(
             self.worst, heal_duration=self.heal_duration, is_unhealed=is_unhealed
         )

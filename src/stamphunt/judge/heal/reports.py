@@ -21,7 +21,12 @@ from stamphunt.model.obligations import (
 )
 from stamphunt.transport.method import Method
 
-HEAL_ACCOUNTS = AccountName.HEALS, AccountName.SAMPLED_WRITES, AccountName.MISSING_COPIES, AccountName.SCRIPTED_COPIES
+HEAL_ACCOUNTS = (
+    AccountName.HEALS,
+    AccountName.SAMPLED_WRITES,
+    AccountName.MISSING_COPIES,
+    AccountName.SCRIPTED_COPIES,
+)
 
 
 class HealReport(Struct, frozen=True):

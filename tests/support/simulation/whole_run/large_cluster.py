@@ -1,13 +1,22 @@
 """A simulated store with many servers, of which the generator always keeps some in a fault."""
 
+import contextvars
 import errno
 import random
 
+from msgspec import structs
+
+from stamphunt.coordinator.fault_log import FaultLogWriter
+from stamphunt.faults.timeline import Timeline
+from stamphunt.model.health import ReplicaSetHealth
 from stamphunt.targets import placement_cache
 from tests.support.simulation.whole_run import adapter, ground_truth, store
 from tests.support.simulation.whole_run.cases import Case
+from tests.support.simulation.whole_run.run import SimulatedRun
 from tests.support.simulation.whole_run.trees import create_error
 from tests.support.verdicts import create_fault
+
+_STALL_SECONDS = 0.8
 
 
 class LargeCase(Case):
@@ -43,3 +52,37 @@ def enlarge_store(server_count, error_fraction=0.0, tracked_extent_count=None):
         inject_error(self, call, groups, states, operation)
 
     store.SimulatedStore._inject_error = inject_errors
+
+
+def slow_down_server(server, stall_count):
+    """For `run_cases`. `server` has a machine of its own, which stalls for 0.8 s in each second.
+
+    The one agent of a simulation measures those stalls, and the coordinator attributes them.
+    """
+    begin_phase, heal_server = SimulatedRun._begin_phase, store.SimulatedStore._heal_server
+    convert_stall, record_stalls = FaultLogWriter._convert_stall, Timeline.record_stalls
+    create_health = ReplicaSetHealth.__init__
+
+    def stall_machine(run):
+        run._machine.report_stall(_STALL_SECONDS)
+        run._machine.pause_process(f"scanner-{server}", _STALL_SECONDS)
+
+    def begin_stalls(run, phase):
+        for seconds in range(stall_count) if phase == "load" and phase not in run._phases else ():
+            run._loop.call_later(seconds, stall_machine, run, context=contextvars.Context())
+        begin_phase(run, phase)
+
+    def heal_slowly(self, index):
+        delay = self.behavior.heal_seconds * _STALL_SECONDS / (1 - _STALL_SECONDS)
+        self.call_later(delay * (index == server), heal_server, self, index)
+
+    def create_with_second_machine(health, window, machine_indexes, *arguments):
+        machines = [int(index == server) for index in range(len(machine_indexes["server"]))]
+        create_health(health, window, {**machine_indexes, "server": machines}, *arguments)
+
+    SimulatedRun._begin_phase, store.SimulatedStore._heal_server = begin_stalls, heal_slowly
+    ReplicaSetHealth.__init__ = create_with_second_machine
+    Timeline.record_stalls = lambda timeline, _, stalls: record_stalls(timeline, 1, stalls)
+    FaultLogWriter._convert_stall = lambda writer, stall: structs.replace(
+        convert_stall(writer, stall), index=1, servers=(server,), hosts=()
+    )
