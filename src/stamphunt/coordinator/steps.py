@@ -182,7 +182,8 @@ class StepRunner:
         components = self._components
         match activity:
             case Activity.WATCHDOG:
-                async with run_in_background(components.heal_accounts.run()):
+                comparisons = components.files.journal_comparisons()
+                async with run_in_background(components.heal_accounts.run(), comparisons):
                     await components.watchdog.run()
             case Activity.FAULTS_AND_FINDINGS:
                 positions = record_healed_positions(components.timeline, components.history)
