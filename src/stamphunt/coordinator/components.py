@@ -56,7 +56,7 @@ class Components:
             self.content_changes,
             FaultIndex(context.spec, timeline),
         )
-        self.files = ScriptedFiles(context, journal, self.collector, timeline)
+        self.files = ScriptedFiles(context, journal, history, self.collector, timeline)
         self.auditor = Auditor(
             context, history, self.collector, investigator, timeline, is_durable=not is_verify
         )

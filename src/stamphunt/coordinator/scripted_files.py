@@ -9,6 +9,7 @@ from msgspec import Struct, structs
 from stamphunt.agent.protocol import MAX_UNNOTICED_OUTAGE_SECONDS
 from stamphunt.archive.script_logs import save_script_log
 from stamphunt.audit.files.auditor import ScriptAuditRecord, ScriptShardAuditor
+from stamphunt.audit.files.comparison_log import ComparisonLog
 from stamphunt.audit.files.environment import FileAuditEnvironment
 from stamphunt.audit.files.read_back import ReadBackResolver
 from stamphunt.audit.files.recheck import ScriptRecheckQueue
@@ -19,6 +20,7 @@ from stamphunt.coordinator.phases import get_outage_timeout
 from stamphunt.findings.collector import FindingCollector
 from stamphunt.findings.scripted_files import make_ledger_key
 from stamphunt.journal.client import JournalClient
+from stamphunt.judge.client import HistoryClient
 from stamphunt.judge.files.identity import ScriptId
 from stamphunt.metadata.stored_value import StoredValue
 from stamphunt.model.load_override import LoadOverride
@@ -59,6 +61,7 @@ class ScriptedFiles:
         self,
         context: NodeContext,
         journal: JournalClient,
+        history: HistoryClient,
         collector: FindingCollector,
         faults: FaultView,
     ) -> None:
@@ -76,11 +79,14 @@ class ScriptedFiles:
         self._environment = environment = FileAuditEnvironment(
             context, collector, faults, MAX_UNNOTICED_OUTAGE_SECONDS
         )
-        self._queue = ScriptRecheckQueue(environment)
+        self._comparisons = ComparisonLog(context, history, faults)
+        self._queue = ScriptRecheckQueue(environment, self._comparisons)
         self._resolver = ReadBackResolver(environment)
         self._drained_seconds = faults.get_time()  # or later
         self._auditors = {
-            shard: ScriptShardAuditor(environment, shard, journal, self._queue, self._resolver)
+            shard: ScriptShardAuditor(
+                environment, shard, journal, self._queue, self._resolver, self._comparisons
+            )
             for shard in context.spec.layout.script_shards
         }
         self._expired_calls = ExpiredCalls(faults, workload.operation_timeout)
@@ -168,6 +174,10 @@ class ScriptedFiles:
         operations = evidence.list_tested_operations()
         coverage = structs.replace(verdict.coverage, file_operations=operations)
         return structs.replace(verdict, counts=counts, coverage=coverage)
+
+    async def journal_comparisons(self) -> None:
+        """Run until cancelled, in any phase."""
+        await self._comparisons.run(self._queue.resume_scripts)
 
     async def follow_logs(self) -> None:
         async with asyncio.TaskGroup() as group:

@@ -122,13 +122,8 @@ class ScriptShardAuditor:
         self._lock = asyncio.Lock()
         self._node_index = shard
         self._check_timeout = _CHECK_SECONDS + 4 * get_read_timeout(context.spec)
-        has_early_checks = (
-            self._spec.scenario.audit.interval and self._spec.contract.compare_replicas
-        )
         # Each with whether it was in the log before this process first reached its end.
-        self._ended = deque[tuple[ScriptEntry, bool]](
-            maxlen=_MAX_EARLY_SCRIPTS * bool(has_early_checks)
-        )
+        self._ended = deque[tuple[ScriptEntry, bool]](maxlen=_MAX_EARLY_SCRIPTS)
         self._has_caught_up = False
         self._audit = FileEvidence()
         self._sample: list[ScriptEntry] = []  # of the scripts that were read back
