@@ -123,10 +123,14 @@ class Scrubber:
         except RpcError as error:
             logger.info("cannot compare the data of server=%d: %s", server, error)
         else:
-            is_cut = budget.byte_count <= 0 and not budget.has_flood
-            count_exemption(self._environment.context, UncheckedReason.RECHECK_LIMIT, int(is_cut))
+            self._count_missed_deadline(server, budget.byte_count <= 0 and not budget.has_flood)
             await self._heals.wait_for_suspects()
             self._recoveries.record_comparison(server, begin_seconds)
+
+    def _count_missed_deadline(self, server: int, is_cut: bool = False) -> None:
+        """The verdict states it, because a block that is right now may have healed late."""
+        if self._recoveries.record_missed_deadline(server, is_cut):
+            count_exemption(self._environment.context, UncheckedReason.RECHECK_LIMIT)
 
     async def _compare_extents(
         self, server: int, extents: Int64Array, budget: _OverdueBudget
@@ -135,6 +139,7 @@ class Scrubber:
         extent_group = (await self._locator.get_geometry()).create_extent_group(extents)
         cursor, batch_bytes = 0, _FIRST_BATCH_BYTES
         while cursor < ADDRESS_LIMIT and budget.byte_count > 0:
+            self._count_missed_deadline(server)
             located, now = await self._locator.get_locations(extent_group), self._faults.get_time()
             age = now - self._faults.health.get_last_fault_end([server])
             is_known = located.mark_extents(lambda _, item: item.state != ExtentState.UNKNOWN)
