@@ -74,8 +74,8 @@ def run_twins(case, damage, late_seconds, *variants):
         assert (result.damage_count, len(result.injections)) == (1, len(case.timed_faults))
         accounts = select_heal_accounts(result.report)
         assert select_heal_accounts(result.follow_ups["check"]) == accounts
-        is_unobserved = result.report.outcome == "inconclusive"
-        assert bool(accounts["scripted_copies"]["unobserved"]) >= is_unobserved
+        is_unobserved = bool(accounts["scripted_copies"]["unobserved"])
+        assert is_unobserved or result.report.outcome != "inconclusive", result.report
     return results
 
 
@@ -86,7 +86,7 @@ def list_outcomes(results):
 @pytest.mark.parametrize(
     ("case", "fault", "late_seconds", "expected"),
     [
-        (CASE, TimedFault("load", 5.3, "crash_coordinator"), 2.2, UNOBSERVED),
+        (CASE, TimedFault("load", 5.3, "crash_coordinator"), 2.2, DECIDED),
         (CASE, TimedFault("load", 5.6, "pause", "coordinator-0", 5.0), 4.0, UNOBSERVED),
         # The successor's cursor is after the damaged script, so only the rule's state has it.
         (LONG_FAULT_CASE, TimedFault("load", 11.0, "crash_coordinator"), 4.0, DECIDED),

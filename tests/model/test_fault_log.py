@@ -1,4 +1,4 @@
-from msgspec import msgpack
+from msgspec import msgpack, structs
 
 from stamphunt.model.fault_log import (
     FaultInterval,
@@ -50,6 +50,14 @@ def test_first_update_of_a_coordinator_ends_the_faults_that_it_does_not_know():
         create_fault("unsaved", (1, 2), (1, 9)),
     ]
     assert list(table.open_faults) == ["saved"]
+
+
+def test_successor_does_not_widen_the_begin_of_a_confirmed_fault():
+    table = FaultTable()
+    apply_update(table, 3, structs.replace(create_fault("a", (2, 3)), confirmed=True))
+    assert apply_update(table, 9, create_fault("a", (0, 9)), is_first=True) == [
+        create_fault("a", (2, 3))
+    ]
 
 
 def test_fault_whose_end_a_successor_cannot_bound_ends_after_its_known_begin():

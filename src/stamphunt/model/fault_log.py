@@ -127,10 +127,12 @@ class FaultTable(Struct):
 
     def _apply_fault(self, fault: FaultInterval) -> FaultInterval:
         if known := self.open_faults.pop(fault.id, None):  # a successor does not know its begin
-            earliest = known.begin.earliest
+            earliest, latest = known.begin.earliest, fault.begin.latest
+            if known.confirmed:
+                latest = min(latest, known.begin.latest)
             fault = structs.replace(
                 fault,
-                begin=_raise_bounds(TimeBounds(earliest, fault.begin.latest), earliest),
+                begin=_raise_bounds(TimeBounds(earliest, latest), earliest),
                 end=fault.end and _raise_bounds(fault.end, earliest),
             )
         if fault.end is None:

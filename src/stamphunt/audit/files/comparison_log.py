@@ -21,7 +21,6 @@ from stamphunt.runtime.tasks import gather_results
 
 _SHARD = 0  # whose log has the comparisons of all scripts
 _INTERVAL_SECONDS = 0.25
-_MIN_PAUSE_SECONDS = 1.5
 
 
 class ComparisonLog:
@@ -69,8 +68,8 @@ class ComparisonLog:
     def record_match(self, shard: int, entry: ScriptEntry, is_inherited: bool) -> bool:
         """Count a first comparison that found all copies right, unless it was late.
 
-        Return False if an outage of the coordinator has delayed it. Then it needs an obligation.
-        Otherwise a late one is outside the sample.
+        Return False if it needs an obligation, because it waited for an outage of the coordinator
+        that was longer than a heal window. Otherwise a late one is outside the sample.
         """
         if is_inherited and entry.seconds <= self._predecessor.compared_seconds.get(shard, -1):
             return True
@@ -78,7 +77,8 @@ class ComparisonLog:
         if self._tick_seconds <= self.compute_end_time(entry, is_inherited) + self._max_age:
             self._match_count += 1
             return True
-        return not is_inherited and entry.seconds > self._pause_end_seconds
+        is_delayed = is_inherited and self._stopped_seconds > self._max_age
+        return not is_delayed and entry.seconds > self._pause_end_seconds
 
     def record_progress(self, shard: int, entries: list[ScriptEntry]) -> None:
         """A successor does not count the scripts of `shard` up to `entries` again."""
@@ -92,7 +92,7 @@ class ComparisonLog:
 
     def _tick(self) -> None:
         previous, self._tick_seconds = self._tick_seconds, self._faults.get_time()
-        if -math.inf < previous < self._tick_seconds - _MIN_PAUSE_SECONDS:
+        if -math.inf < previous < self._tick_seconds - self._max_age:
             self._pause_end_seconds = self._tick_seconds
 
     async def _detect_pauses(self) -> NoReturn:

@@ -42,6 +42,7 @@ _MIN_READ_SPACING_SECONDS = 0.2  # around a deadline
 _MIN_DELAY_SECONDS = 0.5
 _MAX_DELAY_SECONDS = 30.0
 _DELAY_FRACTION = 0.25  # of the time for which a copy has been wrong
+_UNFINISHED_STEP_KINDS = ViolationKind.DIVERGED, ViolationKind.TOO_FEW_COPIES  # it can cause them
 
 
 class _CopyKey(NamedTuple):
@@ -86,17 +87,17 @@ class _Suspect:
     needs_obligation: bool = False  # even if it is right, because it is compared late
     has_obligation: bool = False  # the heal rule waits for its reads
 
-    @property
-    def has_unknown_step(self) -> bool:
-        return self.entry.outcome in (ScriptOutcome.RUNNING, ScriptOutcome.FAILED)
-
     def get_state(self) -> CopyState:
         copies = self.list_unreported()
         if any(copy.finding for copy in self.copies.values()):
             return CopyState.REPORTED
         if not copies:
             return CopyState.UNREAD if self.inspection.errors else CopyState.RIGHT
-        if self.has_unknown_step or all(copy.illegal.is_tail for copy in copies):
+        has_unknown_step = self.entry.outcome in (ScriptOutcome.RUNNING, ScriptOutcome.FAILED)
+        if all(
+            item.is_tail or (has_unknown_step and item.violation.kind in _UNFINISHED_STEP_KINDS)
+            for item in (copy.illegal for copy in copies)
+        ):
             return CopyState.UNDECIDED
         return CopyState.MISSING if self.inspection.unlisted_counts else CopyState.WRONG
 
@@ -447,12 +448,12 @@ class ScriptRecheckQueue:
         earlier_deadline = health.get_heal_deadline(None, ended_only=True)
         actions = {event.action for event in health.get_recent_events(entry.begin_seconds)}
         follows_command, first_seconds = "command" in actions, self._faults.get_time()
-        may_be_running = is_diverged or illegal.violation.kind is ViolationKind.TOO_FEW_COPIES
+        may_be_running = illegal.violation.kind in _UNFINISHED_STEP_KINDS
         call_deadline = suspect.call_deadline if may_be_running else -math.inf
         may_be_new = not location.version and (
             follows_command or self._environment.may_move_copies()
         )
-        if not (may_be_new or may_be_running or suspect.has_unknown_step or illegal.is_tail):
+        if not (may_be_new or may_be_running or illegal.is_tail):
             first_seconds = min(first_seconds, suspect.located_seconds)
         return _WrongCopy(
             illegal,

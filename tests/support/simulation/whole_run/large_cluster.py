@@ -7,7 +7,6 @@ import random
 from msgspec import structs
 
 from stamphunt.coordinator.fault_log import FaultLogWriter
-from stamphunt.faults.timeline import Timeline
 from stamphunt.model.health import ReplicaSetHealth
 from stamphunt.targets import placement_cache
 from tests.support.simulation.whole_run import adapter, ground_truth, store
@@ -57,11 +56,10 @@ def enlarge_store(server_count, error_fraction=0.0, tracked_extent_count=None):
 def slow_down_server(server, stall_count):
     """For `run_cases`. `server` has a machine of its own, which stalls for 0.8 s in each second.
 
-    The one agent of a simulation measures those stalls, and the coordinator attributes them.
+    The one agent of a simulation measures those stalls, and they count only for `server`.
     """
     begin_phase, heal_server = SimulatedRun._begin_phase, store.SimulatedStore._heal_server
-    convert_stall, record_stalls = FaultLogWriter._convert_stall, Timeline.record_stalls
-    create_health = ReplicaSetHealth.__init__
+    convert_stall, create_health = FaultLogWriter._convert_stall, ReplicaSetHealth.__init__
 
     def stall_machine(run):
         run._machine.report_stall(_STALL_SECONDS)
@@ -77,12 +75,12 @@ def slow_down_server(server, stall_count):
         self.call_later(delay * (index == server), heal_server, self, index)
 
     def create_with_second_machine(health, window, machine_indexes, *arguments):
-        machines = [int(index == server) for index in range(len(machine_indexes["server"]))]
-        create_health(health, window, {**machine_indexes, "server": machines}, *arguments)
+        machines = {role: [1] * len(indexes) for role, indexes in machine_indexes.items()}
+        machines["server"][server] = 0
+        create_health(health, window, machines, *arguments)
 
     SimulatedRun._begin_phase, store.SimulatedStore._heal_server = begin_stalls, heal_slowly
     ReplicaSetHealth.__init__ = create_with_second_machine
-    Timeline.record_stalls = lambda timeline, _, stalls: record_stalls(timeline, 1, stalls)
     FaultLogWriter._convert_stall = lambda writer, stall: structs.replace(
-        convert_stall(writer, stall), index=1, servers=(server,), hosts=()
+        convert_stall(writer, stall), servers=(server,), hosts=()
     )
