@@ -40,7 +40,9 @@ queues' five confirmation rules still let an unread deadline pass.
 
 ## Not done
 
-Change tokens. The part of a wiped server that the scrub has not reached by its deadline is only sampled. If the scrub gives up, that counts as `recheck_limit`.
+The part of a wiped server that the scrub has not reached by its deadline is only sampled. That counts as `recheck_limit` as soon as the comparison outlasts the
+deadline, and the verdict's `reasons` state it. Change tokens cannot decide it: a token covers a whole file, which the load keeps writing, and comparing a ctime with
+a deadline would let a wall clock decide. Counting it as unobserved would make every run with a large wiped server `inconclusive`.
 
 ## Replaced tests
 
@@ -62,8 +64,8 @@ cases of the pure rule, or tests with real observers whose window never ends or 
 The read before a planned write has a simulated test, `audit/observer/test_planned_writes.py`.
 `test_single_late_block_is_found_beyond_the_byte_limit` was expected to fail, and is deleted. Its known issue stays in the README.
 
-Open: `_follow_violation` decides a late heal at the matching read, without waiting for the fault watermark (README, known issues).
-A fix keeps that read until the watermark has passed it, and must still report damage that returns meanwhile.
+A late heal was first decided at the matching read, so a fault whose record came later could turn a lost heal into a waivable `late_heal`. The violation now keeps
+that read until the fault watermark has passed it. Damage that returns meanwhile is a new violation.
 
 ## The default run's one unobserved heal
 
@@ -75,8 +77,8 @@ It cannot be `met`, because the zeros may be older. It is now `superseded`, if i
 
 Any copy that the first query shows may be replacing one of a faulty server, so it waits for that server's deadline. That removed false findings after a crash of the
 coordinator during a rebuild. It also broke `test_absent_server_is_named_and_holds_up_no_other_set[fault]`, whose first query followed its fault. The test now queries
-first, as a run does, and keeps its assertions. The loss is real for a restarted coordinator, and is a known issue. Exempting a table that never changed was rejected,
-because a table can change while the coordinator is down.
+first, as a run does, and keeps its assertions. The loss was real for a restarted coordinator. It now compares its first table with the saved digest of the run's first one,
+which also shows a change while it was down. An old stamp waits for no other server, as in the rule. Zeros on a store that has moved data still do.
 
 ## Cost and detection
 
