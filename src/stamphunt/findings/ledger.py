@@ -22,6 +22,7 @@ from stamphunt.model.signature import SequenceFindings, Signature
 from stamphunt.runtime.disk import sync_directory
 
 HEALABLE_KINDS = (
+    FindingKind.WRONG_SIZE,
     FindingKind.REPLICA_MISMATCH,
     FindingKind.MISSING_REPLICA,
     FindingKind.WRONG_SIZE,

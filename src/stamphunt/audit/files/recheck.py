@@ -370,8 +370,7 @@ class ScriptRecheckQueue:
             if copy.is_beyond_file and copy.illegal != illegal:
                 copy = self._create_copy(suspect, illegal, location)
             if copy.finding and illegal.violation.start < copy.illegal.violation.start:
-                last_events = self._faults.health.get_last_events(location.servers, 1)
-                if last_events != copy.finding.faults[-1:]:
+                if self._has_later_fault(copy.finding, location):
                     copy.finding = None  # the new fault may have caused another kind of damage
             if copy.location == location and not (copy.finding or copy.is_beyond_file or is_cached):
                 candidates.append((copy, copy.read_seconds))
@@ -465,13 +464,18 @@ class ScriptRecheckQueue:
             call_deadline,
         )
 
+    def _has_later_fault(self, finding: Finding, location: FileLocation) -> bool:
+        """The counts of an event still change after its end, so only IDs are compared."""
+        last_events = self._faults.health.get_last_events(location.servers, 1)
+        return [item.id for item in last_events] != [item.id for item in finding.faults[-1:]]
+
     def _build_late_heal(self, entry: ScriptEntry, copy: _WrongCopy) -> Finding | None:
         """A copy that is right only after another fault has not healed by itself."""
         finding, health, servers = copy.finding, self._faults.health, copy.location.servers
         if not finding or finding.kind not in HEALABLE_KINDS:
             return None
         is_lost = len(finding.list_wrong_servers()) == len(servers)
-        if is_lost or health.get_last_events(servers, 1) != finding.faults[-1:]:
+        if is_lost or self._has_later_fault(finding, copy.location):
             return None
         is_current = entry.continuation_index == self._spec.continuation_index
         origin = max(
