@@ -369,9 +369,9 @@ class ScriptRecheckQueue:
             copy = previous.pop(key, None) or self._create_copy(suspect, illegal, location)
             if copy.is_beyond_file and copy.illegal != illegal:
                 copy = self._create_copy(suspect, illegal, location)
-            if copy.finding and illegal.violation.start < copy.illegal.violation.start:
-                if self._has_later_fault(copy.finding, location):
-                    copy.finding = None  # the new fault may have caused another kind of damage
+            is_extended = illegal.violation.start < copy.illegal.violation.start
+            if copy.finding and is_extended and self._has_later_fault(copy.finding, location):
+                copy.finding = None  # the new fault may have caused another kind of damage
             if copy.location == location and not (copy.finding or copy.is_beyond_file or is_cached):
                 candidates.append((copy, copy.read_seconds))
             else:
