@@ -4,6 +4,7 @@ import itertools
 import json
 import math
 from functools import partial
+from operator import attrgetter
 
 import pytest
 
@@ -41,7 +42,10 @@ def simulate_runs(tmp_path):
         cases = [case._replace(seed=index) for index, case in enumerate(cases)]
         outputs = []
         for result in run_breaching_cases(cases, variant, 3, output_directory=tmp_path):
-            assert result.follow_ups["check"][::2] == result.report[::2], result.report
+            get_results = attrgetter("outcome", "finding_count", "obligations")
+            assert get_results(result.follow_ups["check"]) == get_results(result.report), (
+                result.report
+            )
             assert bool(result.damage_count) == bool(result.case.defect)
             (directory,) = tmp_path.glob(f"case-{result.case.seed}-*/run")
             findings = read_json_lines(directory / "findings.jsonl")
