@@ -36,6 +36,7 @@ queues' five confirmation rules still let an unread deadline pass.
 - Deleting the placement's checkpoints also deleted the fact that a table had changed, which scripted files need. `audit/table_digest.py` keeps it.
 - Four default runs on eight busy cores, stalled for most of the time, were all `inconclusive`. Most of their `stalled` blocks were stored ones that an unread copy
   had reopened, or heals that had needed no stall. Replayed without those, three of the logs had 674 to 964 instead of 2,910 to 10,045, which is still over the limit.
+- A shortage stayed open under a new version of the same servers. A copy that moved twice, 1 s apart, was then a false `late_heal` in the simulation.
 - An observer whose cancellation met an error restarted for ever, which hung in-process tests at their teardown.
 
 ## Not done
