@@ -164,10 +164,11 @@ def test_restart_for_verify_copies_no_block_from_a_peer(tmp_path):
 @pytest.mark.slow
 def test_resume_repeats_the_closing_probes_that_gave_up(tmp_path):
     settings = SHORT_RUN | {"target": {"adapter": "degraded"}, "faults": [LAST_FAULT]}
-    settings |= {"workload": {"files": {}}, "verdict": {"max_error_fraction": 1.0}}
-    environment = create_environment(tmp_path, "one_host_stays_read_only")
+    settings |= {"workload": {"files": {}}}
+    environment = create_environment(tmp_path, "one_host_fails_probes")
     with Run(tmp_path, environment=environment) as run:
-        run.start_scenario(settings).wait_for_verdict("inconclusive")
+        verdict = run.start_scenario(settings).wait_for_verdict("inconclusive")
+    assert "waiting for the closing probes" in verdict["reasons"][0]
     with Run(tmp_path, environment=environment | {"STAMPHUNT_TEST_DEGRADATION": ""}) as run:
         run.start("--resume").wait_for_verdict("pass")
     assert run_command("check", run.directory).returncode == 0

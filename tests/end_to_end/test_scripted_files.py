@@ -151,6 +151,7 @@ def test_correct_store_passes_while_the_checker_is_killed_too(tmp_path):
         load_seconds = run.read_status()["timings"]["load_seconds"]
         run.kill()
         run.start("--resume").wait_for_load_seconds(load_seconds + 4)
+        run.wait_for_status(lambda status: status["counts"]["file_steps_acknowledged"] > 1000)
         verdict = run.finish_load().wait_for_verdict("pass")
     assert "create 0.a" in explanation.stdout, explanation.stderr
     counts = verdict["counts"]

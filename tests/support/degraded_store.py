@@ -75,6 +75,8 @@ class DegradedTarget(ReferenceTarget):
                 )
             case "one_host_stays_read_only" if is_after_fault and batch.is_write.any():
                 return BlockStatus.UNKNOWN if client_index % 2 else None
+            case "one_host_fails_probes" if is_after_fault and batch.is_write.any() and not is_load:
+                return BlockStatus.UNKNOWN if client_index % 2 else None
             case "refused_writes" if is_load and batch.is_write.all() and generator.random() > 0.02:
                 return BlockStatus.REFUSED
             case "failed_reads" if (

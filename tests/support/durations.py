@@ -25,7 +25,7 @@ def draw_start_fraction(name, seconds):
     The long tests need the most cores, so they overload the machine if they all start first.
     A long test must still end before the last short ones do.
     """
-    return random.Random(name).random() * max(1 - seconds / _FIRST_TEST_SECONDS, 0)
+    return random.Random(name).random() * max(1 - seconds / _FIRST_TEST_SECONDS, 0) ** 2
 
 
 @contextlib.contextmanager

@@ -58,15 +58,10 @@ def list_effective_faults(status):
 
 def has_enough_load(status, margin_seconds=3):
     """Return whether a load that ends within `margin_seconds` meets `verdict.min_load_fraction`."""
-    scenario, counts = status["scenario"], status["counts"]
-    seconds = status["timings"]["load_seconds"] + margin_seconds
-    min_seconds = scenario["verdict"]["min_load_fraction"] * seconds
-    workload = scenario["workload"]
-    step_rate = workload["files"]["steps_per_second"] if workload.get("files") else 0
-    return (
-        counts["block_writes_acknowledged"] >= min_seconds * workload["block_writes_per_second"]
-        and counts["file_steps_acknowledged"] >= min_seconds * step_rate
-    )
+    scenario, seconds = status["scenario"], status["timings"]["load_seconds"] + margin_seconds
+    planned_count = scenario["workload"]["block_writes_per_second"] * seconds
+    min_count = scenario["verdict"]["min_load_fraction"] * planned_count
+    return status["counts"]["block_writes_acknowledged"] >= min_count
 
 
 class Run:
