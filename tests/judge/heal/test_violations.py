@@ -247,3 +247,16 @@ def test_check_adds_a_violation_only_if_no_note_has_its_finding():
     assert ([item.server for item in finding.replicas], ledger.count) == (["server-2"], 1)
     merge_replica_violations(spec, ledger, [structs.replace(violation, heal_duration=10**10)])
     assert [item.kind for item in ledger.findings] == ["replica_mismatch"]
+
+
+@pytest.mark.parametrize(("second_version", "expected"), [(2, "violated"), (4, "moved")])
+def test_two_moves_of_one_copy_are_no_lasting_shortage(second_version, expected):
+    """Under a new version, the extent may have had all its copies between two reads."""
+    log = HealLog()
+    log.set_state(0, [NEW])
+    for seconds in range(1, 14):
+        log.read(
+            seconds, RIGHT[:2], LocatedExtent((0, 1), version=second_version if seconds > 9 else 2)
+        )
+    log.read(14, RIGHT, MOVED)
+    assert log.finish() == {"missing_copies": {expected: 1}}

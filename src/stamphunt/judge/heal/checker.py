@@ -358,9 +358,10 @@ class HealChecker:
             block.opened_at, block.is_write = read.begin, False
         is_unchanged = block.location == found.location and not found.may_move_unseen
         is_recent = read.begin - block.read_at <= self.window // 2
-        # With a new server, the extent may have had all its copies between two reads.
+        # With a new server or version, the extent may have had all its copies between two reads.
         known_servers = block.location.servers if block.location else ()
-        is_continuous = is_unchanged or (is_recent and {*servers} <= {*known_servers})
+        is_subset = {*servers} <= {*known_servers} and not found.location.version
+        is_continuous = is_unchanged or (is_recent and is_subset)
         block.read_at, block.is_unfenced = read.begin, bool(history.flags)
         if found.list_read_servers() or is_short:
             block.copies_read_at = read.begin
