@@ -88,3 +88,6 @@ which also shows a change while it was down. An old stamp waits for no other ser
 
 An independent tester (a model) ran a defective store under random faults of the checker, on a busy machine. Its first 19 runs reported 631 of 666 proven violations.
 After the fixes that those led to, 10 further runs reported 373 of 380. No finding was false.
+
+In the simulation, with 400 servers under generated faults for 20 s (`LargeCase`, one seed, about 740 faults), a store that failed a tenth of its calls on healthy
+replica sets was `inconclusive` by `max_error_fraction`. A correct store with one server stalled for 80% of the time passed, with no heal unobserved. The tests use 48 servers.
