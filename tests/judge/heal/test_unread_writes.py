@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from stamphunt.judge.heal.checker import WRITE_DTYPE
-from stamphunt.judge.heal.records import MatchSummary
-from tests.support.heal_logs import HealLog, convert_time
+from stamphunt.judge.heal.records import BlockObservation, MatchSummary
+from tests.support.heal_logs import ADDRESS, LOCATION, NEW, OLD, HealLog, convert_time
 
 
 def add_writes(log, seconds, log_positions):
@@ -36,3 +36,21 @@ def test_all_writes_count_if_no_observer_has_run():
     log = HealLog()
     add_writes(log, 1, range(1000))
     assert log.finish() == {"sampled_writes": {"not_read": 1000}}
+
+
+def test_write_that_the_batching_has_expired_counts_nowhere_unlike_an_older_one():
+    log = HealLog()
+    for log_position, seconds in enumerate([1, 2, 12]):
+        add_writes(log, seconds, [log_position])
+    times = convert_time(1.5), convert_time(3)
+    log.observe(13, summary=MatchSummary(0, 3, 1.0), expired_times=times)
+    assert log.finish() == {"sampled_writes": {"met": 1, "not_read": 1}}
+
+
+def test_wrong_copy_of_an_expired_write_is_still_violated():
+    log = HealLog()
+    log.write(1)
+    fields = {"summary": MatchSummary(0, 1, 1.0), "expired_times": (0, convert_time(2))}
+    log.observe(2, [BlockObservation(ADDRESS, LOCATION, (NEW, NEW, OLD))], **fields)
+    log.read(12, (NEW, NEW, OLD))
+    assert log.finish() == {"sampled_writes": {"violated": 1}}

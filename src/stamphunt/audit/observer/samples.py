@@ -50,8 +50,6 @@ class NewWrites(NamedTuple):
     stamps: Int64Array
     times: Int64Array
     summary: MatchSummary | None = None
-    # The times of those that the regular batching alone may have kept from a timely read.
-    expired_times: range = range(0)
 
 
 NO_WRITES = NewWrites(*np.zeros((3, 0), np.int64))
@@ -101,6 +99,10 @@ class WriteSampler:
         self.fault_updates: list[FaultUpdate] = []  # of the same log, until the caller resets it
         self.uncertain_writes: dict[int, int] = {}  # likewise: times of other outcomes, by address
         self._random = np.random.default_rng(shard)
+
+    def compute_expired_times(self, now: int) -> tuple[int, int]:
+        """Return those of a ReplicaObservation whose pass begins at `now`."""
+        return now - self._max_regular_age, now - self._max_timely_age
 
     def take_planned_writes(self, now: int) -> dict[int, int]:
         """Return the stamps of sampled intents, by address, shortly before their writes."""
@@ -168,9 +170,9 @@ class WriteSampler:
         )
         is_sampled &= ~is_skipped
         owners = owners[is_sampled]
-        expired_times = range(now - self._max_regular_age, now - self._max_timely_age)
-        stamps = entries["operation"][owners]
-        return NewWrites(addresses[is_sampled], stamps, times[owners], summary, expired_times)
+        return NewWrites(
+            addresses[is_sampled], entries["operation"][owners], times[owners], summary
+        )
 
     def _sample_intents(self, intents: RecordArray, now: int, fraction: float) -> None:
         if not len(intents):

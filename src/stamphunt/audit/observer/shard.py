@@ -78,7 +78,7 @@ class _PassBlocks(NamedTuple):
     stamps: Int64Array  # what the copies should hold, or MISSING if that is not known
     write_times: Int64Array  # NEVER for a block that is not among the new writes
     summary: MatchSummary | None
-    expired_times: range  # as in NewWrites
+    expired_times: tuple[int, int]
     server_samples: dict[int, Int64Array]
     planned_stamps: Int64Array  # MISSING, unless only a planned write has chosen the block
 
@@ -96,7 +96,6 @@ class ShardObserver:
         self._checker = checker
         self._window_seconds = spec.contract.heal_window
         resolution = compute_resolution(checker.window) / convert_seconds(1)
-        self._max_met_age = checker.window + compute_resolution(checker.window)
         self._interval = min(_INTERVAL_PER_RESOLUTION * resolution, _MAX_INTERVAL_SECONDS)
         self._wait_seconds = min(_WAIT_PER_RESOLUTION * resolution, _MAX_INTERVAL_SECONDS)
         self._query_timeout = max(self._window_seconds / 2, _MIN_QUERY_TIMEOUT_SECONDS)
@@ -296,7 +295,7 @@ class ShardObserver:
             np.concatenate((stamps, added_stamps)),
             np.concatenate((times, np.full_like(added, NEVER))),
             writes.summary,
-            writes.expired_times,
+            self._sampler.compute_expired_times(now),
             samples,
             np.concatenate((np.full_like(addresses, MISSING), planned_stamps)),
         )
@@ -399,10 +398,6 @@ class ShardObserver:
         if (is_skipped & ~is_watched).any():
             is_missed = self._select_missed(addresses, batch.write_times) & ~is_stored
             is_unsampled |= is_skipped & ~is_watched & ~is_missed
-        # A match that only the regular batching has made too late leaves the sample.
-        expired, oldest = batch.expired_times, end.time - self._max_met_age
-        is_expired = (expired.start <= times) & (times < min(expired.stop, oldest))
-        is_unsampled |= is_expired & is_match & is_selected & ~is_watched
         watches = zip(batch.watches, is_skipped.tolist(), strict=False)
         skipped = [watch.address for watch, flag in watches if flag and watch.may_flush]
         indexes = np.flatnonzero(is_listed & is_selected & ~is_unsampled)
@@ -429,7 +424,7 @@ class ShardObserver:
                 after.get(address),
                 since,
                 self._locations.may_move_unseen(location),
-                time,
+                NEVER if time in range(*batch.expired_times) else time,  # it would date later ones
                 former_servers.get(address, NO_SERVER),
                 self._locations.get_extent(address),
                 dict(data),
@@ -458,7 +453,14 @@ class ShardObserver:
             for server, sample in batch.server_samples.items()
         }
         record = ReplicaObservation(
-            begin, end, blocks, summary, match_counts, clock.epoch_change, skipped
+            begin,
+            end,
+            blocks,
+            summary,
+            match_counts,
+            clock.epoch_change,
+            skipped,
+            batch.expired_times,
         )
         message = encode_message(MessageType.OBSERVATION, record, end.time)
         await self._journal.append(self._shard, message)

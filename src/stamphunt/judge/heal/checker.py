@@ -233,7 +233,12 @@ class HealChecker:
         state.faults.record_instant(read.end, read.epoch_change)
         self._open_unacknowledged_writes()
         writes, blocks = self.get_unread_writes(), {item.address: item for item in read.blocks}
-        is_listed = np.isin(writes["address"], np.fromiter(blocks, np.int64))
+        start, end = read.expired_times
+        is_expired = (start <= writes["position"]) & (writes["position"] < end)
+        is_listed = np.isin(writes["address"], np.fromiter(blocks, np.int64)) & ~is_expired
+        if read.summary and is_expired.any():
+            is_kept = ~(is_expired & read.summary.select_covered(writes["log_position"]))
+            writes, is_listed = writes[is_kept], is_listed[is_kept]
         state.covered_write_count += int(is_listed.sum())
         state.sampled_write_count += int(is_listed.sum())
         for address, write_position, *_ in writes[is_listed].tolist():
@@ -265,9 +270,7 @@ class HealChecker:
         if (summary := read.summary) is None:
             return writes
         self.state.summarized_log_position = max(self.state.summarized_log_position, summary.end)
-        is_covered = (summary.start <= writes["log_position"]) & (
-            writes["log_position"] < summary.end
-        )
+        is_covered = summary.select_covered(writes["log_position"])
         is_covered &= ~np.isin(writes["address"], summary.deferred)
         sampled = writes[is_covered]
         sampled = sampled[summary.select_sampled(sampled["address"].copy())]

@@ -69,6 +69,9 @@ class MatchSummary(Struct, frozen=True, array_like=True):
     unsampled: list[int] = []  # further blocks outside the sample
     deferred: list[int] = []  # left to a later summary of this range
 
+    def select_covered(self, log_positions: Int64Array) -> BoolArray:
+        return (self.start <= log_positions) & (log_positions < self.end)
+
     def select_sampled(self, addresses: Int64Array) -> BoolArray:
         is_sampled = compute_sample_ranks(addresses ^ self.start << 20) < self.sample_fraction
         return is_sampled & ~np.isin(addresses, self.unsampled)
@@ -93,3 +96,6 @@ class ReplicaObservation(Struct, frozen=True, array_like=True):
     server_samples: dict[int, int] = {}
     epoch_change: EpochChange | None = None  # the latest one
     skipped: list[int] = []  # blocks that an answering scanner had no time for
+    # The writes of these times [start, end) are outside the sample: the regular batching of
+    # outcomes has used up a heal window that is shorter than it.
+    expired_times: tuple[int, int] = (0, 0)
