@@ -117,3 +117,23 @@ def test_matched_block_is_read_again_if_a_slower_pass_finds_it_wrong_before_the_
     assert schedule.take_due_watches(convert_time(3), convert_time(1)) == []
     schedule.record_read(watch, BlockObservation(ADDRESS, LOCATION, STALE), convert_time(3), False)
     assert schedule.take_due_watches(convert_time(4), convert_time(1)) == [watch]
+
+
+def test_each_faulty_server_adds_some_writes_to_a_full_sample_in_each_fault():
+    log, schedule = create_schedule()
+    counts = []
+    for begin in 2, 4:
+        log.fault(begin, None)
+        schedule.update_faults()
+        counts.append(sum(schedule.take_server_quota([0, 1, 2]) for _ in range(100)))
+        assert not schedule.take_server_quota([0, 1, 3])
+        log.fault(begin, begin + 1)
+        schedule.update_faults()
+    assert counts == [16, 16]
+
+
+def test_lag_of_the_judge_delays_repeated_reads_but_not_the_one_at_the_deadline():
+    (_, regular), (_, lagging) = create_schedule(), create_schedule()
+    lagging.lag = 5 * 10**9
+    regular_times, times = (list_read_times(item, 1.4, 11.2) for item in (regular, lagging))
+    assert times[1] > 3 > regular_times[3] and times[-1] == 11

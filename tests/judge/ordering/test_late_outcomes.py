@@ -260,3 +260,19 @@ async def test_read_that_both_judges_reject_is_one_violation(tmp_path):
     drop_first_host(log)
     judge = await judge_log(log, 12, tmp_path, "linearizable")
     assert len(judge.violations) == 1
+
+
+@pytest.mark.parametrize(("appended_at", "replay_count"), [(0.9, 0), (2, 1)])
+async def test_write_of_a_descheduled_client_is_replayed_only_if_it_is_a_second_late(
+    tmp_path, appended_at, replay_count
+):
+    log = ScriptedLog()
+    writer, reader = log.hosts
+    stamp = writer.plan_write(0)
+    writer.add_record(RecordKind.WRITE_STARTED, 0, stamp, 0.1, 0.1)
+    log.ship_records(0.25, appended_at)
+    writer.add_write(0, 0.1, 0.11, stamp)
+    reader.add_read(0, 0, appended_at + 0.1, appended_at + 0.11)
+    judge = await judge_log(log, 3, tmp_path)
+    assert list_violations(judge) == [(FindingKind.LOST_WRITE, 0, 0)]
+    assert judge.shard_judge.replay_count == replay_count
