@@ -19,10 +19,24 @@ heaps. It reached about 415,000 writes/s. One history node is killed, and anothe
 
 Memory is flat in the second half, and the takeover and the command stay within twice their first time. The query alone takes 4 to 6 times as long.
 
-**All three runs were `inconclusive`,** without a finding: over 99.9% of the writes counted as `not_read`. The cause is not confirmed.
+**All three runs were `inconclusive`,** without a finding: over 99.9% of the writes counted as `not_read`.
 
-- `ShardObserver._follow_writes` reads at most 65,536 records and then sleeps, so it cannot follow a faster log. A write that no summary covers counts in full, unsampled.
-- The `memory` adapter's heal window is 0.1 s, so a read must follow its write within 0.6 s.
+## Why the writes were unread
 
-Skipping that sleep after a full read was tried at 150,000 writes/s on three shards, with a window of 600 s. Neither version left a write unobserved, so that rate
-decides nothing, and the change was not kept.
+| Cause | Change |
+|---|---|
+| The observer read at most 65,536 records and then slept for 0.18 s, and a write with its read has five | It reads 262,144, and does not sleep while it is behind |
+| A write that no summary covered counted in full, while a met one stood for many | It counts at the mean sample rate |
+| The `memory` adapter's heal window is 0.1 s, so a read must follow its write within 0.6 s. With 40 hosts, an outcome waits for up to 1 s in its spool | The writes that the regular batching has made too old are outside the sample. Their copies are still read |
+
+With one shard, 34,000 writes/s and a scan interval of 1 s:
+
+| Version of the third change | Unobserved |
+|---|---|
+| The observer drops the late writes that have matched | 3.5% |
+| The rule drops those of a summary, by their times | 4.2% |
+| A listed block opens no obligation for them either | 2.2% |
+| The time of such a write no longer dates the later writes of its block | 0.13% |
+
+A longer heal window for the `memory` adapter was rejected, because any store with a short window had the same verdict. So was a shorter
+scan interval, which costs one append per host and shard.

@@ -3,7 +3,7 @@
 **Problem.** At 15,000 timeouts a second the judges fell 67 s behind, the reference clock stopped answering, and the load paused.
 
 **Method.** A live run at a quarter of the size (625 clients, 5,000 writes/s, a slow disk on all 12 servers) showed the lag, but the
-machine's load average was over 300, so its times say little. `python -m benchmarks.timeout_storm` therefore computes the lag from CPU time,
+machine's load average was over 300, so its times say little. An offline benchmark, since replaced by a live one, therefore computed the lag from CPU time,
 on that run's saved log or on a generated one: one shard's share of 20,000 writes/s, with 553,000 timeouts in 100 s.
 Each figure is one run on that busy machine. Repeats of one version differed by about 20%.
 
@@ -78,8 +78,37 @@ At a load average of 270 that says little, since it lagged by 7 s before the sto
 
 The offline benchmark's 0.25 s was misleading, because it has no observer and no polls.
 
+## Why the judges still lagged
+
+Five causes, of which only one was the observer's CPU time. `python -m benchmarks.timeout_storm` is now a whole run, and prints how long each kind of process waited for a core.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The machine is saturated, and Linux divides the time by process | 2d096e4 on 32 idle cores, with a load of 40 s: the judges ran for 75 to 87 s, and their event loops waited for a core for 57 to 82 s. The clients ran for 506 to 659 s | Over 256 clients beside a judge get `SCHED_IDLE` |
+| Replays. A shard judges nothing meanwhile | Four in 60 s of one shard, of up to 6.8 s. Two were for a single write, whose client had been descheduled. The reference store also answers reads over 30 s after their timeout | Reads stay open for 90 s. With 40 hosts the watermark waits 0.9 s instead of 0.15 s. A write's end that is under 1 s late is not corrected |
+| With 40 hosts or more, a scan takes place once a second, so the observer took every host for silent | By reading: each pass then added up to 1,024 unsampled blocks | The limit follows the scan interval, and those blocks are sampled |
+| A lagging judge let `audit.find_written` time out, so its neighbors followed and observed its shard too | At 400 servers: 19 followers for 6 shards, a lag p99 of 67 s, and judges at 100% with the load paused | A judge that advances answers "pending" |
+| Work that followed the backlog | At 400 servers, after the loss of three machines: `_decide_blocks` had 36% of the samples, and `_decide_heals` 11% | See below |
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| Holds and backlog come from an index of the obligations | 150 polls in the replay of a shard of 400 servers | 3.0 CPU-s | 1.5 CPU-s |
+| `_decide_heals` uses each server's oldest block | The fault updates of that replay | 9.4 CPU-s, at most 221 ms | 3.3 CPU-s, 29 ms |
+| Deadline caches outlast an update | The same | 3.7 CPU-s, 31 ms | 2.4 CPU-s, 16 ms |
+| A block's result skips what cannot change a heal | The observations of that replay | 9.5 CPU-s | 8.6 CPU-s |
+| An update retries about 128 of the closed blocks that wait for a watermark | Not timed: that log has no such backlog | All | |
+| Idle priority alone | One shard and 625 clients on 6 busy cores: the judges' wait for a core; lag p99 | 67 s; 14.1 s | 22 s; 11.9 s, with replays |
+| Reads open for 120 s, and the later watermark | One shard and 300 clients on those cores: lag p99; replays | 7.4 s; 4 | 7.1 s; 2, each for one write fence |
+| No such correction, a sample of 2,048 instead of 8,192, a longer backoff under a backlog, and two thirds of the loop for the log. They ran only together | The same | 7.1 s; 2; 21,000 open obligations | 1.2 s; 0; 9,300 |
+
+Each figure is one run. With the former sample of unknown writes, the replay gave the same results, holds and backlog before and after.
+
+Rejected: an observer in a process of its own, since the judge of one shard needed only 30 CPU-s in that run. A hard limit on the sample,
+since one long fault would then leave nothing for the next. A replay in the background, since its results must not depend on timing.
+
 ## Wrong guesses
 
+- The index of the obligations and the limit for silent hosts looked sufficient. With a load of 40 s on 32 idle cores, the lag p99 was 16.8, 5.9 and 6.5 s, against 10.9, 5.7 and 12.9 s of 2d096e4.
 - A hot block with 28,000 unknown versions looked quadratic in the judge. The judge took under 2 s for the whole log.
 - Passing the heap to the manifest's encoder as a memoryview seemed to gain nothing. The gain was below the noise of the whole benchmark, and a profile shows it.
 
@@ -87,7 +116,7 @@ The offline benchmark's 0.25 s was misleading, because it has no observer and no
 
 - A checkpoint's capture still follows the number of open operations, so the largest lag is 0.7 s. A longer storm makes it larger.
 - One observation of thousands of blocks is one step of the heal rule: up to 1.6 s in the recorded log.
-- Each release still passes over the events that end abandoned reads, which wait for 30 s: about 1 ms per batch at 150,000 events.
+- Each release still passes over the events that end abandoned reads, which wait for 90 s: about 1 ms per batch at 150,000 events.
   `list_unreported_writes` scans the table while a host is silent, in 6 ms instead of 22.
-- A poll's scan still follows the open obligations, and a block that waits for the end of a fault gets a new deadline four times per heal window.
-- **The live storm lags and pauses more than at 2d096e4,** and misses every goal but that for the clock.
+- A poll still visits every watched violation and every missing copy.
+- A replay still stops its shard, so a reply that comes over 90 s after its timeout causes a lag of seconds.
