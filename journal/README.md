@@ -109,6 +109,7 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [Adapters for MooseFS, CephFS and sharded GlusterFS](chunk-and-object-stores.md)
 - [One placement cache, versions, and readers for 2 PB](placement-cache.md)
 - [The cost of locating holes](placement-of-holes.md)
+- [Placement in bulk](placement-in-bulk.md)
 - [A MooseFS copy with a damaged header passed](moosefs-chunk-validation.md)
 
 ## Campaigns and detection

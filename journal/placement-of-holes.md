@@ -50,7 +50,9 @@ and 0.31, 0.18 and 0.24 s now. The run ended `pending` after 129 s, and now pass
 A wrong hole cannot give a pass for acknowledged data, because the audit counts such an extent as not compared. After
 that run, `verify` failed with `missing_replica` once one copy of a shard was deleted, and with `unreadable_block` once all were.
 
-## What remains
+## What remained
+
+[Placement in bulk](placement-in-bulk.md) continues from here.
 
 - MooseFS: each client host that is asked still pays 55 µs for each hole until it has seen all chunks of the file.
   That is 30 minutes for 2 PiB. A new chunk, or 4,096 chunks in one file, brings that cost back for the file.
