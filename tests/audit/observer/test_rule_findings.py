@@ -218,6 +218,8 @@ async def test_concurrent_writes_cause_no_finding_without_a_heal_window(tmp_path
                 for server in range(3):
                     cluster.store.apply_write(address, stamp, servers=[server])
                     await asyncio.sleep(0.002)
+                # Unlike a relay's, this outcome has no time, so it gets that of the last record.
+                await cluster.history.take_generation()
                 await cluster.append_record(RecordKind.WRITE_ACKNOWLEDGED, address, stamp)
                 await asyncio.sleep(pause_seconds)
 
