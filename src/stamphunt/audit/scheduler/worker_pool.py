@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections import Counter
 from collections.abc import Callable
 
@@ -10,6 +11,7 @@ from stamphunt.audit.protocol import POLL_SECONDS, Handle
 from stamphunt.audit.worker import protocol
 from stamphunt.audit.worker.protocol import ComparisonRequest, ComparisonResult
 from stamphunt.audit.worker.sources import ReadStatistics, SourceError, create_handle
+from stamphunt.judge.protocol import PING
 from stamphunt.model.process_names import ProcessKind
 from stamphunt.runtime.context import NodeContext
 from stamphunt.transport.method import RpcError
@@ -28,8 +30,9 @@ class WorkerPool:
         self._workers = range(context.spec.get_node_count("checker"))
         self._running_counts: Counter[int] = Counter()
         self._started_counts: Counter[int] = Counter()
-        self._paused_until: dict[int, float] = {}
-        self._cancellations = TaskSet()
+        self._failed_at: dict[int, float] = {}  # until the worker answers again
+        self._probed_at: dict[int, float] = {}
+        self._tasks = TaskSet()
         self.statistics = ReadStatistics()  # of the replicas; the read-back is not counted
 
     async def run_comparison(
@@ -51,12 +54,12 @@ class WorkerPool:
             try:
                 return await self._follow_comparison(worker, handle, request, timeout, on_read)
             except asyncio.CancelledError:
-                self._cancellations.start_task(self._cancel_comparison(worker, handle))
+                self._tasks.start_task(self._cancel_comparison(worker, handle))
                 raise
             except RpcError as error:
                 logger.info("audit worker %d failed: %s", worker, error)
                 now = asyncio.get_running_loop().time()
-                self._paused_until[worker] = now + _FAILED_WORKER_PAUSE_SECONDS
+                self._failed_at[worker] = self._probed_at[worker] = now
                 attempt += 1
                 if attempt >= max(len(self._workers), _MIN_ATTEMPTS):
                     raise
@@ -64,15 +67,26 @@ class WorkerPool:
                 self._running_counts[worker] -= 1
 
     def _select_worker(self) -> int:
+        """A lost worker is always the least busy, so only a ping may bring it back."""
         now = asyncio.get_running_loop().time()
+        for worker in self._failed_at:
+            if now >= self._probed_at[worker] + _FAILED_WORKER_PAUSE_SECONDS:
+                self._probed_at[worker] = now
+                self._tasks.start_task(self._probe_worker(worker))
         return min(
             self._workers,
             key=lambda worker: (
-                max(self._paused_until.get(worker, now), now),
+                self._failed_at.get(worker, -math.inf),
                 self._running_counts[worker],
                 self._started_counts[worker],
             ),
         )
+
+    async def _probe_worker(self, worker: int) -> None:
+        with contextlib.suppress(RpcError):
+            name = ProcessKind.JUDGE.get_name(worker)
+            await self._network.call(name, PING, None, _FIRST_TIMEOUT_SECONDS)
+            self._failed_at.pop(worker, None)
 
     async def _follow_comparison(
         self,
