@@ -56,3 +56,20 @@ The coordinator's takeover worked.
 
 **Question for separate machines.** The same, with the 12 history nodes of `full-scale` and the incremental audit. If it passes, the
 30-minute run and the run with bugs follow on the same machines.
+
+Commit 50107c87, 324 cores, 300 s of load, one run. The load held 17,000 to 19,000 writes/s with a lag under 0.7 s. After 130 s, a client machine and the
+history node with the reference clock and a member of etcd were destroyed. That paused the load for 35 s. The verdict was `inconclusive`, with 699 of 859 heals
+unobserved, and came 427 s after the load. A replay of four shards with a trace of each unobserved result gave the causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The sample of stored blocks began at the deadline, and a scanner took 0.5 to 7 s | 99% of the unobserved blocks. None had a wrong copy | With hundreds of servers it begins earlier. A wrong copy is then still read at the deadline |
+| The clock's failover skipped 445 s, which expired all writes that waited for their read | About 3,000 per shard, in one fault update | Their age counts from the new epoch |
+| One unread write counted against every later heal | 628 heals in one shard | Only against faults in its heal window |
+| The lost history node was always the least busy audit worker | Every 10 s, up to 34 comparisons waited 5 s for it. The audit took 227 s in place of 21 | It gets work again only after a ping |
+
+The first guess for the heals was that the repeated reads starved the first ones. The trace showed one unobserved write in place of thousands.
+
+## With those changes too
+
+**Question for separate machines.** Are 97% of the injections reported, and does the 30-minute run pass?

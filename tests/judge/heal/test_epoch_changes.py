@@ -71,3 +71,16 @@ def test_unmeasured_failovers_neither_invent_nor_excuse_a_breach():
         assert result != "violated" or lateness > 0, (seed, lateness)
         assert result != "met" or lateness < RESOLUTION, (seed, lateness)
     assert counts["violated"] and counts["met"] and counts["not_read"]
+
+
+def test_time_that_a_failover_skips_expires_no_write():
+    def get_instant(seconds):
+        return Instant(convert_time(seconds + 600 * (seconds > 2)), 1 + (seconds > 2))
+
+    log = HealLog(get_instant)
+    log.write(1)
+    log.update(3)
+    assert len(log.checker.get_unread_writes()) == 1
+    log.update(100)
+    assert len(log.checker.get_unread_writes()) == 0
+    assert log.finish() == {"sampled_writes": {"not_read": 1}}

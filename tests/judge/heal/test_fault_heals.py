@@ -209,3 +209,12 @@ def test_fault_after_an_unread_deadline_supersedes_nothing():
     log.fault(16, 17, server=1)
     log.read(18, RIGHT)
     assert list(log.finish()["heals"]) == ["not_read"]
+
+
+@pytest.mark.parametrize(("begin", "expected"), [(8, "not_read"), (13, "met")])
+def test_unread_write_counts_only_against_the_faults_in_its_heal_window(begin, expected):
+    log = HealLog()
+    log.write(2)
+    log.fault(begin, begin + 1)
+    log.observe(begin + 2, server_samples={2: 10})
+    assert log.finish() == {"heals": {expected: 1}, "sampled_writes": {"not_read": 1}}

@@ -375,8 +375,11 @@ class ScriptInspector:
         method: Method[Request, Response],
         make_request: Callable[[int], Request],
     ) -> tuple[int, Response]:
-        """Prefer another route than the writer's, on a host that has not just failed."""
-        recent_time = time.monotonic() - _HOST_BACKOFF_SECONDS
+        """Prefer another route than the writer's, on a host that has not just failed.
+
+        Each attempt at a lost host takes a timeout, so the backoff grows with the number of hosts.
+        """
+        recent_time = time.monotonic() - _HOST_BACKOFF_SECONDS * len(self._failure_times)
         failed_hosts = {host for host, at in self._failure_times.items() if at > recent_time}
         routes = [(entry.client_index + 1 + n) % self.route_count for n in range(self.route_count)]
         routes.sort(key=lambda index: index % self._host_count in failed_hosts)

@@ -54,6 +54,7 @@ _MAX_UNREPORTED_WRITES = 1024
 _INITIAL_BLOCKS = 2048
 _SWEPT_BLOCKS = 512
 _MAX_STORED_BLOCKS = 4096  # of one pass, for all servers that are back or at their deadlines
+_LEAD_INTERVALS = 8  # from the last sample of stored blocks until their deadline
 _PINNED_SHARE = 4  # of a server's holds, at the begin of its fault and again at the end
 _SETTLED_AGE = convert_seconds(2)  # a planned write's block is read only if unchanged for this long
 _MAX_INVALID_BYTES = 256 << 10  # of one message, apart from its last block
@@ -104,6 +105,8 @@ class ShardObserver:
         seconds = len(spec.server_names) * spec.layout.shard_count / _MAX_CALLS_PER_SECOND
         self._sample_interval = max(min(seconds, self._window_seconds / 4), self._interval * 0.9)
         batch_interval = convert_seconds(self._sample_interval) if seconds > self._interval else 1
+        # With many servers, a read that begins at a deadline would end too long after it.
+        self._sample_lead = min(_LEAD_INTERVALS * (batch_interval - 1), checker.window // 4)
         self._schedule = ReadSchedule(checker, convert_seconds(self._interval), batch_interval)
         self._sampler = WriteSampler(
             spec, self._journal, shard, log_position, self._select_missed, self._sample_interval
@@ -326,7 +329,7 @@ class ShardObserver:
             self._schedule.add_write(address, stage.position, by_address[address])
 
     def _take_server_samples(self, now: int, faulty_servers: set[int]) -> dict[int, Int64Array]:
-        """A server's stored blocks are read after its fault, and again at the deadline."""
+        """A server's stored blocks are read after its fault, and again towards the deadline."""
         lookahead, samples = self._schedule.lookahead, dict[int, Int64Array]()
         heals = lookahead.heals
         self._sample_times = {key: self._sample_times.get(key, 0) for key in heals}
@@ -341,6 +344,7 @@ class ShardObserver:
                 self._pinned[key] = self._list_pinnable_blocks(heal.servers)
             if sample_time <= now and heal.has_ended_by(now) and self._has_stored_blocks:
                 remaining = heal.compute_deadline(lookahead.faults, Bound.EARLIEST, now).remaining
+                remaining -= self._sample_lead
                 self._sample_times[key] = now + remaining if remaining > 0 else NEVER
                 pinned = np.array(self._pinned[key], np.int64)
                 for server in set(heal.servers) - faulty_servers:

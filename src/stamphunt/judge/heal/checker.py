@@ -187,7 +187,10 @@ class HealChecker:
         self._open_unacknowledged_writes()
         if now >= state.swept_at + compute_resolution(self.window):
             state.swept_at, writes = now, self.get_unread_writes()
-            is_expired = writes["position"] < now - compute_retention(self.window)
+            # A failover of the reference clock skips minutes, in which no write has aged.
+            epoch_begin = state.faults.epochs[update.created_at.epoch][0]
+            ages = now - np.maximum(writes["position"], epoch_begin)
+            is_expired = ages > compute_retention(self.window)
             is_expired[:-_MAX_UNREAD_WRITES] = True
             self._expire_writes(writes[is_expired])
             state.unread_writes = bytearray(writes[~is_expired].tobytes())
@@ -539,12 +542,13 @@ class HealChecker:
         self._count_unread_writes(writes[~is_summarized], fraction)
 
     def _count_unread_writes(self, writes: RecordArray, fraction: float = 1.0) -> None:
-        """Their servers are not known, so they count against every fault."""
+        """Their servers are not known, so they count against every fault in their heal windows."""
         count = math.ceil(fraction * len(writes))
         self._add_count(AccountName.SAMPLED_WRITES, ObligationResult.UNOBSERVED, count)
         if len(writes):
             start = int(writes["position"].min())
-            for heal in self._list_heals(BlockObligation(0, start, start, start)):
+            end = int(writes["position"].max()) + self.window
+            for heal in self._list_heals(BlockObligation(0, start, start, start, closed_at=end)):
                 heal.record_result(ObligationResult.UNOBSERVED, UnobservedReason.NOT_READ)
 
     def _add_count(
