@@ -36,7 +36,7 @@ class UpdatedRun:
         self._spec = plan_run(convert_table(self._table), None)
         self.updates = []
 
-    def update(self, load_seconds, settings, begun_counts=None, has_load_ended=False):
+    def update(self, load_seconds, settings, begun_counts=None, has_load_ended=False, **progress_values):
         table = merge_settings(self._table, settings)
         record = ScenarioUpdate(
             id=f"u{len(self.updates)}",
@@ -45,7 +45,7 @@ class UpdatedRun:
             load_seconds=load_seconds,
             changes=[],
         )
-        progress = RunProgress(load_seconds, has_load_ended, begun_counts or {})
+        progress = RunProgress(load_seconds, has_load_ended, begun_counts or {}, **progress_values)
         update = plan_update(self._spec, self.updates, convert_table(table), progress, record)
         self._table = table
         self.updates += [update] if update else []
@@ -158,3 +158,10 @@ def test_duration_that_has_passed_ends_the_load_at_once_and_drops_what_was_to_co
 def test_oversized_update_is_refused():
     with pytest.raises(ConfigurationError, match="over the limit"):
         UpdatedRun().update(25, {"faults": [{"at": 30 + index / 100} for index in range(1000)]})
+
+
+def test_duration_is_fixed_once_a_file_is_read_only():
+    run = UpdatedRun()
+    assert run.update(50, {"workload": {"block_writes_per_second": 7}}, has_read_only_files=True)
+    with pytest.raises(ConfigurationError, match="duration cannot change once"):
+        run.update(50, {"duration": 200}, has_read_only_files=True)

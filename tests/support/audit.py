@@ -51,6 +51,7 @@ from stamphunt.stamp.kernels import fill_range
 from stamphunt.targets.control import serve_target_control
 from stamphunt.targets.directory import DirectoryReplicaReader
 from stamphunt.targets.protocol import BlockStatus
+from stamphunt.targets.tokens import serve_tokens
 from tests.support.nodes import create_context, create_spec, start_metadata_store
 
 REGION_BLOCKS = 64
@@ -110,6 +111,7 @@ class _ReplicaFile:
     def __init__(self, store, server, file_index, file):
         self._store, self._server, self._file_index, self._file = store, server, file_index, file
         self.get_size, self.get_identity, self.close = file.get_size, file.get_identity, file.close
+        self.get_change_token = file.get_change_token
 
     def find_data(self, offset):
         if self._server in self._store.servers_without_holes:
@@ -313,6 +315,7 @@ class AuditCluster:
                 await gather_results([service.run(), self.observers[name].run()])
             elif role == "scanner":
                 serve_scanner(context, self.store)
+                serve_tokens(context, self.store)
             else:
                 serve_readback(context, self.store)
                 serve_target_control(context, self.store)
