@@ -36,7 +36,9 @@ class UpdatedRun:
         self._spec = plan_run(convert_table(self._table), None)
         self.updates = []
 
-    def update(self, load_seconds, settings, begun_counts=None, has_load_ended=False, **progress_values):
+    def update(
+        self, load_seconds, settings, begun_counts=None, has_load_ended=False, **progress_values
+    ):
         table = merge_settings(self._table, settings)
         record = ScenarioUpdate(
             id=f"u{len(self.updates)}",

@@ -31,6 +31,7 @@ class ScanOptions(Struct, frozen=True, kw_only=True, array_like=True):
     reads_single_blocks: bool = False  # read-back: so that a failing block fails no other
     checks_file_sizes: bool = False  # read-back
     scan_id: str = ""  # read-back: hexadecimal digits for `late_reads.RELEASE_READS`
+    bytes_per_second: float = 0.0  # if not 0, it reads in small, evenly spaced chunks
 
 
 class ScanRequest(Struct, array_like=True):

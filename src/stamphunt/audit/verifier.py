@@ -40,14 +40,13 @@ logger = logging.getLogger(__name__)
 _TICK_SECONDS = 0.1
 _MIN_LANE_COUNT = 12  # a batch also waits for the judges, for a second or more
 _MAX_CONCURRENT_COMPARISONS = 32
-# A batch has what the rate allows in this time. Short ones disturb the clients less.
+_QUEUE_DEPTH = 2  # the reads overlap only if the disk cannot keep up
+# A batch has what the rate allows in this time.
 _MIN_BATCH_SECONDS, _MAX_BATCH_SECONDS = 1.0, 8.0
 _BATCH_SECONDS_PER_SERVER = 0.02
 _MIN_BATCH_BYTES, _MAX_READ_BACK_BYTES = 1 << 20, 1 << 30
 _REVISIT_COUNT = 4  # of a verified page during the steps, to notice new tokens
 _MAX_BACKOFF_SHARE = 0.1  # of the steps' duration
-_COMPARISON_OPTIONS = ScanOptions(skip_holes=True, may_end_early=True)
-_READ_BACK_OPTIONS = ScanOptions(keep_invalid_bytes=True, may_end_early=True)
 
 
 @dataclass(order=True)
@@ -192,8 +191,10 @@ class Verifier:
         self, extent_map: ExtentMap, cells: Cells, ranges: Ranges, mask: BoolArray
     ) -> bool:
         environment, cursors = self._environment, _get_batch_starts(cells, is_read_back=False)
-        server_bytes = self._plan.bytes_per_second * self._batch_seconds
-        server_bytes /= len(self._spec.server_names)
+        rate = self._plan.bytes_per_second / len(self._spec.server_names)
+        options = ScanOptions(
+            queue_depth=_QUEUE_DEPTH, skip_holes=True, may_end_early=True, bytes_per_second=rate
+        )
 
         async def compare_batch(members: BoolArray) -> bool:
             part, start = extent_map.select_extents(members), int(cursors[members][0])
@@ -206,8 +207,8 @@ class Verifier:
                 environment.plan_sources(part),
                 remaining,
                 generation.positions,
-                _COMPARISON_OPTIONS,
-                self._create_limits(server_bytes * set_count),
+                options,
+                self._create_limits(rate * self._batch_seconds * set_count),
             )
             reserved_count = await self._reserve_rate(request)
             result = await environment.workers.run_comparison(request)
@@ -238,8 +239,9 @@ class Verifier:
         shares = np.cumsum(mask) * self._routes.size // (int(mask.sum()) + 1)
         keys = np.stack((cursors, shares), axis=1)
         groups = [mask & (keys == key).all(axis=1) for key in np.unique(keys[mask], axis=0)]
-        byte_count = self._plan.bytes_per_second * self._batch_seconds / max(len(groups), 1)
-        limits = self._create_limits(min(byte_count, _MAX_READ_BACK_BYTES))
+        rate = self._plan.bytes_per_second / max(len(groups), 1)
+        limits = self._create_limits(min(rate * self._batch_seconds, _MAX_READ_BACK_BYTES))
+        options = ScanOptions(keep_invalid_bytes=True, may_end_early=True, bytes_per_second=rate)
 
         async def read_batch(members: BoolArray) -> bool:
             start = int(cursors[members][0])
@@ -249,7 +251,7 @@ class Verifier:
                     environment.plan_sources(extent_map.select_extents(members), client_index),
                     ranges.clip(start, cells.limit),
                     generation.positions,
-                    _READ_BACK_OPTIONS,
+                    options,
                     limits,
                 )
                 reserved_count = await self._reserve_rate(request)

@@ -96,10 +96,11 @@ class _ClientScan:
         batch_count = min(_CONCURRENT_BATCHES, limit)
         request_count = min(_MAX_REQUESTS_PER_BATCH, limit // batch_count)
         request_blocks = 1 if self._options.reads_single_blocks else max(1, _REQUEST_SIZE // size)
+        chunk_blocks = self._scan.limit_chunk_size(_BUFFER_SIZE) // size
         chunks = self._scan.limit_chunks(
             chunk
             for ranges in self._scan.request.scope.iterate_ranges()
-            for chunk in ranges.split(_BUFFER_SIZE // size, request_blocks, request_count)
+            for chunk in ranges.split(chunk_blocks, request_blocks, request_count)
         )
         await gather_results(self._read_chunks(chunks) for _ in range(batch_count))
 
@@ -107,6 +108,8 @@ class _ClientScan:
         loop = asyncio.get_running_loop()
         buffer = allocate_buffer(_BUFFER_SIZE)
         for chunk in chunks:
+            if delay := self._scan.reserve_read_time(chunk):
+                await asyncio.sleep(delay)
             start_time = loop.time()
             contents = await self._read_chunk(chunk, buffer)
             self._scan.add_chunk(chunk, contents, buffer)

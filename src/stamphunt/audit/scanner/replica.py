@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import mmap
 import threading
+import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
@@ -163,6 +164,8 @@ class _ReplicaScan:
                         if byte_count <= _SMALL_BUFFER_SIZE
                         else buffer_stack.enter_context(_borrow_buffer())
                     )
+                if delay := self._scan.reserve_read_time(chunk):
+                    time.sleep(delay)
                 self._read_chunk(copy, file, chunk, buffer)
 
     def _open_copy(self, copy: _Copy, stack: contextlib.ExitStack) -> ReplicaFile | None:
@@ -234,7 +237,10 @@ class _ReplicaScan:
                 self._scan.add_tail(end, copy.end, MISSING, may_be_hole=bool(copy.key))
 
     def _pack_chunks(self, copy: _Copy, spans: Iterable[Span], max_gap: int) -> Iterator[Chunk]:
-        page, buffer_blocks = self._page_blocks, _BUFFER_SIZE // self._layout.block_size
+        page, buffer_blocks = (
+            self._page_blocks,
+            self._scan.limit_chunk_size(_BUFFER_SIZE) // self._layout.block_size,
+        )
         aligned = (
             (start - (start - copy.start) % page, end + (copy.start - end) % page)
             for start, end in self._spans.select_extents(spans)

@@ -33,6 +33,7 @@ _MAX_SCAN_SECONDS = 20.0  # bounds the work that a crash repeats
 # What a file without data counts against `max_read_bytes`. See journal/many-nodes.md.
 _EMPTY_FILE_COST_BYTES = 1 << 20
 _MAX_KEPT_BYTES = 16 << 20
+_PACED_CHUNK_SIZE = 256 << 10
 _MIN_HOLE_READ_BYTES = 4 << 20  # fewer zeros may be the file system's unit of allocation
 
 
@@ -52,6 +53,7 @@ class Scan:
         self.contents = NO_ADDRESSES
         self._deadline = time.monotonic() + _MAX_SCAN_SECONDS
         self._planned_bytes = 0
+        self._next_read_time = 0.0
         self._file_index = -1  # of the last `try_to_end`
         self._is_file_empty = False  # no chunk of that file has been planned
         self._zero_bytes = 0  # of the chunks outside the prefill that held only zeros
@@ -95,6 +97,22 @@ class Scan:
             self._planned_bytes += sum(count for _, count in chunk) * self.layout.block_size
             self._is_file_empty = False
             yield chunk
+
+    def limit_chunk_size(self, size: int) -> int:
+        """A request of the load waits behind a whole chunk."""
+        is_paced = self.request.options.bytes_per_second
+        return min(size, max(_PACED_CHUNK_SIZE, self.layout.block_size)) if is_paced else size
+
+    def reserve_read_time(self, chunk: Chunk) -> float:
+        """Return the seconds to wait before reading `chunk`."""
+        if not (rate := self.request.options.bytes_per_second):
+            return 0.0
+        with self._lock:
+            now = time.monotonic()
+            start_time = max(self._next_read_time, now)
+            byte_count = sum(count for _, count in chunk) * self.layout.block_size
+            self._next_read_time = start_time + byte_count / rate
+        return start_time - now
 
     def add_chunk(self, chunk: Chunk, contents: Int64Array, buffer: ByteArray) -> None:
         """Record the blocks that were read into `buffer`."""
