@@ -31,4 +31,4 @@ def test_each_file_is_read_only_before_its_scan_and_some_stay_writable(file_coun
     for index in range(0, plan.file_count, 1 + file_count // 500):
         assert plan.count_read_only_files(plan.get_scan_time(index)) > index
         assert plan.get_scan_time(index) < duration
-    assert plan.get_last_damage_time(10_000.0) < plan.get_last_damage_time(0) == plan.begin_seconds
+    assert plan.get_last_damage_time(duration) < plan.get_last_damage_time(0) == plan.begin_seconds
