@@ -93,6 +93,31 @@ A whole run of 8c709171 took 1,277 s, with about 90% of the processors busy. Oth
 
 `.ci/minimum-versions` waits for the quick tests before its default run, and accepts unobserved heals like the tests in real time.
 
+## Races and hangs that a whole run meets
+
+Two whole runs of f565abae each failed one test, and neither for lack of processor time. The tests of `faults`, `end_to_end` and `cli` then ran with five to ten at once on four cores.
+The verdicts of one whole run also gave each limit's margin: the load was at least 1.5 times its minimum, and the errors at most a quarter of their limit.
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_killed_run_leaves_nothing_and_resumes_on_its_images` | A fault's `block_writes` is durable up to 2.5 s after a write: its timeout, the relay's report, the next save. The test killed the run about that soon, which ends the faults. It passed 3 of 3 times, and failed at once without its two commands before the kill | Tests wait for `list_effective_faults` before a kill |
+| That one, both of `test_killed_hosts.py`, and one each of `test_file_defects.py` and `test_scripted_files.py` | They acted while a duration of 6 to 16 s ran out. The random kills took longer than their 15 s on a loaded machine | `ENDLESS_LOAD`, which `Run.finish_load` ends once it has enough writes |
+| `test_corrupt_reads_during_a_journal_outage_at_the_end_...` | By reading: the fault had to begin within about 0.6 s | The first corrupt reply ends the load. The test asserts that the outage still lasts |
+| `test_full_output_directory_...[heal_window]` | [A run that never ended](bugs/flapping-judges-restart-timeouts.md). Also, the run can write its reports before the filler takes the reserve, and then exits with 3 | Fixed. A reader keeps SQLite's log growing, and exit code 3 is required if there is a verdict. The cause must be named in both cases |
+| `test_lost_history_is_inconclusive_...` | [It passed only after a timeout of 246 s](bugs/replay-walks-through-a-gap.md) | Fixed |
+| `test_store_passes_generated_faults_while_it_rebalances[cephfs]` | It waited 180 s for the generator to draw a pause of a server, and two long sequences of kills came first | A kill and a pause are templates, and a drawn fault must follow |
+| `test_resume_repeats_the_closing_probes_that_gave_up` | Its injected errors count as indirect near a stall, and had reached 70% of that limit | Only the probes fail, and `max_error_fraction` has its default again |
+| `test_a_correct_store_passes_through_clock_and_process_faults` | Judge lag paused the load, so the power loss destroyed no outcome | Its load does not pause |
+| The default run without a bug | It needs 2.3 cores, and at half of that it observes almost no heal | Its nodes' session has niceness -10. It then passed beside six other tests on four cores |
+
+**Longest first overloads the first minutes.** Runs of the reference store that began in the first minute were stalled for 10 s in the median, and those after the eighth for at most 0.4 s.
+Now a hash of its name places each slow test, the earlier the longer it is. In a model with the recorded durations, at most 14 instead of 21 clusters, real stores and default runs coincide,
+and the run is 2% longer. The model has no contention, and no whole run was timed for this.
+
+**Not changed.** With about a third of the processor time that it needs, a run with `operation_timeout = "1s"` is rightly `inconclusive`: five tests failed so, or on a stalled final audit.
+A listed fault is not repeated after a stop, because it may be a wipe. Saving `block_writes` sooner would only narrow the window.
+A first `finish_load` also waited for a quarter of the planned file steps, which is stricter than the verdict, and timed out.
+
 ## What was rejected
 
 - A scheduler that admits tests by their recorded CPU need. It would replace xdist's, and with tests

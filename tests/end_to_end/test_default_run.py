@@ -17,7 +17,7 @@ from tests.support.runs import Run, is_alive, run_command, wait_until
 
 def test_bug_free_store_is_pending_in_the_heal_window_and_then_passes(tmp_path):
     with Run(tmp_path).start() as run:
-        assert run.wait_for_phase("heal_window")["verdict"] == "pending"
+        assert run.raise_priority().wait_for_phase("heal_window")["verdict"] == "pending"
         verdict = run.wait_for_verdict("pass")
     assert verdict["finding_count"] == 0
     assert run.read_findings() == run.read_injections() == []

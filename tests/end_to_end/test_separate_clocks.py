@@ -76,7 +76,9 @@ def test_a_correct_store_passes_through_clock_and_process_faults(tmp_path):
     ]
     clocks = create_clocks()
     with create_run(tmp_path, clocks) as run:
-        run.start_scenario({"duration": 30, "workload": WORKLOAD, "faults": faults})
+        # A load that is paused for judge lag has no outcomes that the power loss could destroy.
+        settings = {"duration": 30, "checker": {"max_judge_lag": 60}}
+        run.start_scenario(settings | {"workload": WORKLOAD, "faults": faults})
         verdict = run.wait_for_verdict("pass")
     assert verdict["counts"]["operations_without_outcome"] > 0
     assert verdict["timings"]["blind_interval_p99_ms"] < 60_000  # a new epoch skips ten minutes

@@ -1,9 +1,11 @@
 """Whole runs through the installed command, as a user starts them."""
 
+import contextlib
 import json
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import psutil
 
@@ -118,6 +120,15 @@ class Run:
 
     def request_finish(self):
         (self.directory / FINISH_REQUEST_FILE).touch()
+        return self
+
+    def raise_priority(self):
+        """Let the nodes have the processor time that they need, for a run with default limits.
+
+        They share the fork server's session, and Linux divides processor time by session.
+        """
+        with contextlib.suppress(OSError):  # it needs root and autogroups
+            Path(f"/proc/{self.find_process('fork-server').pid}/autogroup").write_text("-10")
         return self
 
     def kill(self):
