@@ -96,7 +96,7 @@ A whole run of 8c709171 took 1,277 s, with about 90% of the processors busy. Oth
 ## Races and hangs that a whole run meets
 
 Two whole runs of f565abae each failed one test, and neither for lack of processor time. The tests of `faults`, `end_to_end` and `cli` then ran with five to ten at once on four cores.
-The verdicts of one whole run also gave each limit's margin: the load was at least 1.5 times its minimum, and the errors at most a quarter of their limit.
+The verdicts of one whole run also gave each limit's margin: the load was at least 1.5 times its minimum, and the errors outside faults at most 26% of their limit.
 
 | Test | Cause | Change |
 |---|---|---|
@@ -108,7 +108,7 @@ The verdicts of one whole run also gave each limit's margin: the load was at lea
 | `test_store_passes_generated_faults_while_it_rebalances[cephfs]` | It waited 180 s for the generator to draw a pause of a server, and two long sequences of kills came first | A kill and a pause are templates, and a drawn fault must follow |
 | `test_resume_repeats_the_closing_probes_that_gave_up` | Its injected errors count as indirect near a stall, and had reached 70% of that limit | Only the probes fail, and `max_error_fraction` has its default again |
 | `test_a_correct_store_passes_through_clock_and_process_faults` | Judge lag paused the load, so the power loss destroyed no outcome | Its load does not pause |
-| The default run without a bug | It needs 2.3 cores, and at half of that it observes almost no heal | Its nodes' session has niceness -10. It then passed beside six other tests on four cores |
+| The default run without a bug | It needs 2.3 cores, and observes almost no heal on a saturated machine | Its nodes' session has niceness -10. It then passed beside six other tests on four cores |
 
 **Longest first overloads the first minutes.** Runs of the reference store that began in the first minute were stalled for 10 s in the median, and those after the eighth for at most 0.4 s.
 Now a hash of its name places each slow test, the earlier the longer it is. In a model with the recorded durations, at most 14 instead of 21 clusters, real stores and default runs coincide,
