@@ -40,3 +40,6 @@ With one shard, 34,000 writes/s and a scan interval of 1 s:
 
 A longer heal window for the `memory` adapter was rejected, because any store with a short window had the same verdict. So was a shorter
 scan interval, which costs one append per host and shard.
+
+One shard at 110,000 writes/s passed a run of 20 s, but only just: 378 of 37,823 writes were unobserved, 355 of them at its start.
+The run of 200 million writes has not been repeated.
