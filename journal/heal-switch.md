@@ -91,3 +91,6 @@ After the fixes that those led to, 10 further runs reported 373 of 380. No findi
 
 In the simulation, with 400 servers under generated faults for 20 s (`LargeCase`, one seed, about 740 faults), a store that failed a tenth of its calls on healthy
 replica sets was `inconclusive` by `max_error_fraction`. A correct store with one server stalled for 80% of the time passed, with no heal unobserved. The tests use 48 servers.
+
+128 new generated cases from seed 100000, at 3b9c4428, had no false finding, no `met` beside a breach, and no breach that passed. Four violated another property, and are
+not analyzed. In 100019 and 100086 the run failed, but one breach had no finding of its own. A correct store was `inconclusive` in 100088, and in the continuation of 100078.
