@@ -108,3 +108,15 @@ was examined, the restarted brick still held the zeros that the client got. `exa
 the same without stamphunt: in 11 of 12 tries, 3 to 853 reads missed an acknowledged write of the same process. So
 the test expected too much of GlusterFS, and `kills.toml` now waives client reads that are stale after a kill.
 Without the kills, the same script had no stale read in two tries.
+
+## The example campaigns on unchanged stores
+
+Each `campaign.toml` ran with `stamphunt campaign --budget 35m` on a virtual machine with three cores, or four
+for CephFS. The load saturated them. MooseFS had five chunkservers and an earlier scenario. The runs used
+development versions between commits b78b5ee and c620cae.
+
+| Store | Time | Faults | Acknowledged block writes | Runs |
+|---|---|---|---|---|
+| GlusterFS | 32 min | 129 | 91,815 | All 7 fail, 6 of them with heals that took over 40 s |
+| MooseFS | 30 min | 42 | 118,194 | 2 lose a chunk. 2 have only waived findings |
+| CephFS | 32 min | 271 | 295,788 | 2 pass. 7 fail with wrong reads of scripted files |

@@ -1,4 +1,4 @@
-"""Formats campaign results as the Markdown tables of docs/detection.md."""
+"""Formats campaign results as Markdown tables."""
 
 from collections import Counter
 from statistics import median
