@@ -119,6 +119,7 @@ since one long fault would then leave nothing for the next. A replay in the back
 - Each release still passes over the events that end abandoned reads, which wait for 90 s: about 1 ms per batch at 150,000 events.
   `list_unreported_writes` scans the table while a host is silent, in 6 ms instead of 22.
 - The last version has not run `timeout_storm.toml` on 32 idle cores. The clients alone take more than the goal of 900 CPU-s: about 500 in 40 s of load.
+- One shard with all 625 clients on 6 busy cores still has a lag p99 of 6.8 s and pauses for 2.5 s, against 14.1 and 14.5 s. Both runs were `inconclusive`, because of stalls.
 - The default run on one core pauses its load for 14 to 18 of 30 s. A session for each judge, and so a share of its own, made the lag worse: 21 to 198 s against 20 to 27 s.
 - A poll still visits every watched violation and every missing copy.
 - A replay still stops its shard, so a reply that comes over 90 s after its timeout causes a lag of seconds.
