@@ -53,3 +53,17 @@ kernel 16%, NumPy 7%. **Roofline:** a process that only sleeps and calls costs a
 **What stands in the way.** The clients remain at about twice their roofline in the slice. A reply must wake its
 process at once, to be timed, and shortening the code after that gained nothing. Through a mount, a call also costs
 two switches between threads, and more for the GIL: 28 context switches a second for 8 calls.
+
+## 400 servers on one machine
+
+5,000 clients and 2,048 sparse files on a tmpfs, on an idle 32-core machine, three alternating runs each. 7418b4f8 also has
+the heal rule and change tokens, so this does not measure the changes above.
+
+| | 2d096e4 | 7418b4f8 |
+|---|---|---|
+| Verdict | `pass` after 209 to 220 s | **None** when the runs were stopped at 280 s |
+| First final audit, s | 50 to 57 | 85 to 122 |
+| CPU-seconds of the whole machine, with the store | 3,502 to 4,028 | 2,851 to 3,244, unfinished |
+| CPU-seconds of the checker | 2,166 to 2,588 | Not reported without a verdict |
+
+The cause of the longer end was not found. The last status lines were 12 s apart instead of 2 s.
