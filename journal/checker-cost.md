@@ -66,4 +66,5 @@ the heal rule and change tokens, so this does not measure the changes above.
 | CPU-seconds of the whole machine, with the store | 3,502 to 4,028 | 2,851 to 3,244, unfinished |
 | CPU-seconds of the checker | 2,166 to 2,588 | Not reported without a verdict |
 
-The cause of the longer end was not found. The last status lines were 12 s apart instead of 2 s.
+The last status lines were 12 s apart instead of 2 s. A run with 30 servers, on a busy machine, spent 14 s in its first audit
+and over 60 s in the step with the last comparison.
