@@ -11,8 +11,9 @@ import numpy as np
 import pytest
 
 from stamphunt.model.placement import LocatedExtent
+from stamphunt.runtime.libc import is_memory_file
 from stamphunt.targets import directory, token_proof
-from stamphunt.targets.directory import DirectoryReplicaReader
+from stamphunt.targets.directory import DirectoryReplicaFile, DirectoryReplicaReader
 from stamphunt.targets.protocol import ReplicaUnavailableError
 from stamphunt.targets.token_proof import TokenProof
 from stamphunt.targets.tokens import ABSENT_TOKEN, UNSETTLED_TOKEN, read_token
@@ -21,7 +22,10 @@ from tests.support.nodes import create_spec
 
 @pytest.fixture
 def path(tmp_path):
-    (tmp_path / "copy").write_bytes(bytes(8192))
+    with (tmp_path / "copy").open("wb") as stream:
+        stream.write(bytes(8192))
+        if is_memory_file(stream.fileno()):
+            pytest.skip("tmp_path is in memory, where a file has no token")
     return tmp_path / "copy"
 
 
@@ -62,6 +66,25 @@ def test_token_within_a_tick_of_the_last_change_proves_nothing(path, monkeypatch
     assert read_token(DirectoryReplicaReader(path.parent), path.name, "") == UNSETTLED_TOKEN
 
 
+def test_write_through_an_earlier_mapping_alters_the_token_after_a_read(path):
+    with path.open("r+b") as stream, mmap.mmap(stream.fileno(), 0) as memory:
+        memory[0] = 1
+        token = wait_for_token(path)
+        with contextlib.closing(DirectoryReplicaFile(path)) as file:
+            file.read_into(0, np.frombuffer(mmap.mmap(-1, 4096), np.uint8))
+        memory[0] = 2
+        assert wait_for_token(path) != token
+
+
+def test_copy_in_memory_has_no_token(monkeypatch):
+    """No read write-protects its pages, so a mapping can change it without a new ctime."""
+    with open(os.memfd_create("copy"), "r+b", 0) as stream:
+        now = time.time_ns() + 10**10
+        monkeypatch.setattr(directory, "time", SimpleNamespace(time_ns=lambda: now))
+        reader = DirectoryReplicaReader(Path("/proc/self/fd"))
+        assert read_token(reader, str(stream.fileno()), "") == UNSETTLED_TOKEN
+
+
 def test_absent_copy_has_a_token_but_absent_storage_has_none(tmp_path):
     assert read_token(DirectoryReplicaReader(tmp_path), "copy", "") == ABSENT_TOKEN
     with pytest.raises(ReplicaUnavailableError):
@@ -96,6 +119,7 @@ async def test_proof_needs_every_write_to_change_every_token(monkeypatch, change
 @pytest.mark.parametrize("uses_mmap", [False, True])
 async def test_store_through_mmap_fails_the_proof(monkeypatch, uses_mmap):
     """A memory file is never written back, so its mapping faults only once."""
+    monkeypatch.setattr(directory, "is_memory_file", lambda _: False)
     monkeypatch.setattr(token_proof, "_FULL_AUDIT_TIMEOUT_SECONDS", 0.0)
     with open(os.memfd_create("copy"), "r+b", 0) as stream:
         stream.truncate(4096)

@@ -15,6 +15,8 @@ _SYS_PIDFD_OPEN = 434  # on x86-64 and arm64; glibc has a wrapper only since 2.3
 _AT_EMPTY_PATH = 0x1000
 _STATX_BTIME = 0x800
 _STATX = struct.Struct("I76xqI164x")  # `stx_mask`, and the two fields of `stx_btime`
+_STATFS = struct.Struct("L112x")  # `f_type`
+_TMPFS_MAGIC, _RAMFS_MAGIC = 0x01021994, 0x858458F6
 
 
 def call_libc(name: str, *arguments: object) -> int:
@@ -50,3 +52,13 @@ def read_birth_time(descriptor: int) -> int:
         return 0
     mask, seconds, nanoseconds = _STATX.unpack(buffer.raw)
     return int(seconds * 10**9 + nanoseconds) if mask & _STATX_BTIME else 0
+
+
+def is_memory_file(descriptor: int) -> bool:
+    """Return whether the file is on tmpfs or ramfs, whose pages are never written back."""
+    buffer = ctypes.create_string_buffer(_STATFS.size)
+    try:
+        call_libc("fstatfs", descriptor, buffer)
+    except OSError:  # those two always answer
+        return False
+    return _STATFS.unpack(buffer.raw)[0] in (_TMPFS_MAGIC, _RAMFS_MAGIC)

@@ -12,7 +12,7 @@ from stamphunt.model.arrays import ByteArray
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.run import RunSpec
 from stamphunt.runtime.disk import read_range
-from stamphunt.runtime.libc import read_birth_time
+from stamphunt.runtime.libc import is_memory_file, read_birth_time
 from stamphunt.targets.mount_table import is_mount_point
 from stamphunt.targets.protocol import PAGE_SIZE, ReplicaUnavailableError
 
@@ -50,6 +50,12 @@ class DirectoryReplicaFile:
         return status.st_dev, status.st_ino
 
     def get_change_token(self) -> bytes | None:
+        """A write through a mapping sets ctime only if its page was written back since the last.
+
+        On a disk, `read_into` causes that. A file in memory therefore has no token.
+        """
+        if is_memory_file(self._descriptor):
+            return None
         now, status = time.time_ns(), os.fstat(self._descriptor)
         margin = _TICK_MARGIN_NS if status.st_ctime_ns % 10**9 else _WHOLE_SECONDS_MARGIN_NS
         if status.st_ctime_ns + margin > now:
