@@ -8,6 +8,7 @@ import pytest
 from stamphunt.audit.scheduler.verified_copies import VerifiedCopies
 from tests.support.simulation.whole_run.adapter import SimulatedTokenFile
 from tests.support.simulation.whole_run.cases import Case, StoreBehavior, TimedFault
+from tests.support.simulation.whole_run.generator import draw_case
 from tests.support.simulation.whole_run.pool import run_cases
 from tests.support.simulation.whole_run.properties import assert_passed, find_violation
 from tests.support.simulation.whole_run.run import SimulatedRun
@@ -263,3 +264,33 @@ def test_generator_ends_only_the_faults_that_void_a_verification():
     late = {item.action for item in result.fault_periods if item.begin_time > first_time + 50}
     assert late and late.isdisjoint({"wipe_disk", "power_loss", "command"})
     assert result.report.audit_basis == "incremental"
+
+
+def draw_late_case(seed):
+    """Return a generated case whose faults and defect follow the begin of the verification."""
+    case, delay = draw_case(seed), 16.0
+    if (defect := case.defect) and defect.phase == "load":
+        case = case._replace(defect=defect._replace(delay=defect.delay + delay))
+    return case._replace(
+        behavior=case.behavior._replace(tokens="exact"),
+        audit_mode="incremental",
+        file_count=4,
+        has_files=case.has_files and bool(defect) and defect.subject == "files",
+        load_seconds=case.load_seconds + delay,
+        follow_ups=("check",),
+        planned_faults=tuple(
+            item if "phase" in item else item | {"at": item["at"] + delay}
+            for item in case.planned_faults
+        ),
+        timed_faults=tuple(
+            item._replace(delay=item.delay + delay * (item.anchor == "load"))
+            for item in case.timed_faults
+        ),
+    )
+
+
+def test_generated_correct_stores_get_no_finding():
+    cases = [draw_late_case(seed)._replace(defect=None, has_files=False) for seed in range(6)]
+    reports = [item.report for item in run_cases(cases, process_count=3)]
+    assert [(item.finding_count, item.is_complete) for item in reports] == [(0, True)] * 6
+    assert any(item.audit_basis == "incremental" for item in reports)
