@@ -44,6 +44,10 @@ The last writable files are compared twice, because the closing probes change th
   second's data ran at full speed, with 24 MiB of the read-back in flight. Chunks of 256 KiB at even intervals give the last row.
 - **Two lanes.** Each batch waits for the judges to pass its end generation, which takes a second under load. In the simulation only 4 of
   11 files were verified in time. There are now at least 12 lanes, which reserve their share of the rate before they read.
+- **Tokens for every last comparison.** At 400 servers with sparse files it took 97 s, and with 2,048 files no verdict came within 280 s,
+  where the second pass had needed under a minute. The coordinator's work is per cell, and those runs had 100,000 to 800,000 cells of
+  10 to 300 KB. A full audit now tracks cells only from 16 MiB on average. Listing the findings at each step took another 35%, and is cached.
+  Still open: a sweep takes one step per run of verified cells, and reads the page's tokens again in each.
 - **Byte shares as assertions in the simulation.** Its store has 18 MiB, of which the samples and the probes' neighbors are half.
 
 ## Not done

@@ -5,6 +5,7 @@ from operator import methodcaller
 
 import pytest
 
+from stamphunt.audit.scheduler import final
 from stamphunt.audit.scheduler.verified_copies import VerifiedCopies
 from tests.support.simulation.whole_run.adapter import SimulatedTokenFile
 from tests.support.simulation.whole_run.cases import Case, StoreBehavior, TimedFault
@@ -220,9 +221,13 @@ def test_store_without_working_tokens_gets_the_full_scan(tokens):
     assert (damaged.report.outcome, damaged.reported) == ("fail", {BLOCK})
 
 
+def track_small_cells():
+    final.MIN_TRACKED_CELL_BYTES = 0
+
+
 def test_tokens_replace_the_second_pass_of_a_full_audit():
-    cases = [create_case(tokens=x, audit_mode="auto", load_seconds=3.0) for x in ("exact", None)]
-    result, twin = run_cases(cases)
+    cases = [create_case(audit_mode="auto", load_seconds=3.0)]
+    (result,), (twin,) = run_cases(cases, track_small_cells), run_cases(cases)
     assert_passed(result)
     assert result.report.audit_basis == "full"
     assert 1 <= get_late_share(result.report) < get_late_share(twin.report) - 0.5

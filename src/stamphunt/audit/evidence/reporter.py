@@ -98,6 +98,7 @@ class Reporter:
         self._faults = faults
         self._registry = investigator.locator.registry
         self._file_defects: set[tuple[int, int]] = set()  # reported: file index and content ID
+        self._reported_addresses = 0, np.zeros(0, np.int64)  # as of that many findings
         self._lock = asyncio.Lock()  # so that a `late_heal` never overtakes its mismatch
 
     def get_finding_count(self) -> int:
@@ -105,8 +106,11 @@ class Reporter:
 
     def list_reported_addresses(self) -> Int64Array:
         """Return the blocks of the detailed findings, in no order."""
-        findings = self._collector.ledger.findings
-        return np.fromiter((item.address for item in findings), np.int64, len(findings))
+        ledger = self._collector.ledger
+        if self._reported_addresses[0] != ledger.count:
+            addresses = np.array([item.address for item in ledger.findings], np.int64)
+            self._reported_addresses = ledger.count, addresses
+        return self._reported_addresses[1]
 
     def get_audit_stage(self) -> AuditStage:
         return self._collector.audit_stage

@@ -20,6 +20,7 @@ from msgspec import structs
 
 from stamphunt.audit.heal_follower import HealFollower
 from stamphunt.audit.occupied_extents import ExtentRuns, decode_extent_runs, find_occupied_extents
+from stamphunt.audit.scheduler.cells import count_cells_per_file
 from stamphunt.audit.scheduler.checkpoints import AuditCheckpoints, FinalPlan, decode_record
 from stamphunt.audit.scheduler.client_files import ClientFileCheck
 from stamphunt.audit.scheduler.comparator import Comparator
@@ -34,8 +35,11 @@ from stamphunt.audit.scheduler.unreadable import UnreadableBlockCheck
 from stamphunt.audit.scheduler.verified_copies import VerifiedCopies
 from stamphunt.audit.scope import NO_ADDRESSES, Geometry, Ranges, Scope, list_files
 from stamphunt.audit.timeouts import get_failed_run_wait, get_final_timeout
+from stamphunt.model.verification import estimate_scan_bytes
 from stamphunt.targets.extents import EXTENTS_PER_QUERY
 from stamphunt.transport.method import RpcError
+
+MIN_TRACKED_CELL_BYTES = 16 << 20  # that a scan reads, on average; see journal/incremental-audit.md
 
 _TICK_SECONDS = 1.0
 _MAX_TABLE_PARTS = 1024
@@ -335,9 +339,21 @@ class FinalAudit:
             part_count = min(len(locator.cache.index.set_counts), _MAX_TABLE_PARTS)
         else:
             part_count = max(-(-extent_count // EXTENTS_PER_QUERY), self._get_concurrency())
-        uses_tokens = self._copies.is_trusted and self._probed_ranges is None
+        uses_tokens = self._probed_ranges is None and self._should_use_tokens(
+            geometry, extent_count
+        )
         part_count, plan_id = min(part_count, extent_count), secrets.token_hex(8)
         return FinalPlan(plan_id, geometry, part_count, generation, uses_tokens, encoded)
+
+    def _should_use_tokens(self, geometry: Geometry, extent_count: int) -> bool:
+        """Small cells cost less to read again, on all scanners, than to track in this process."""
+        spec, cell_count = self._spec, extent_count
+        if geometry.period < spec.layout.file_count * geometry.extents_per_file:
+            cell_count = spec.layout.file_count * count_cells_per_file(geometry)
+        byte_count = estimate_scan_bytes(spec.scenario, spec.layout, spec.contract)
+        is_incremental = self._copies.get_first_load_time() < math.inf
+        has_large_cells = byte_count >= MIN_TRACKED_CELL_BYTES * cell_count
+        return self._copies.is_trusted and (is_incremental or has_large_cells)
 
     def _create_scope(self, plan: FinalPlan, index: int) -> Scope:
         layout, geometry = self._spec.layout, plan.geometry
