@@ -47,3 +47,7 @@ and with their process stopped for up to 3.5 s about once a second.
 | `test_lost_heal_is_found_without_any_client_read` | It no longer sees a read of the load after the last sample. It newly requires that the audit made the finding, and that no read made one, which is its claim |
 | `test_faults_that_fall_due_in_a_pause_of_the_coordinator_follow_it` | Its predecessor required the defect. It needs 30 of 34 faults, where the defect gave 14, and `test_verdict.py` has the limit |
 | `.ci/minimum-versions` | Accepting unobserved heals is sound, because their reasons are checked. But it had come to ignore the exit code, so a crash or a hang after the verdict passed. It now requires the verdict's code |
+
+The changes in [ci.md](ci.md#races-and-hangs-that-a-whole-run-meets) had a second reading too. All keep or add assertions, but one:
+`test_full_output_directory_is_named_without_a_traceback` now requires exit code 3 if the run has written an `inconclusive` verdict and its report.
+That is the documented code. The test still rules out `pass`, a finding and a traceback, and requires the cause.

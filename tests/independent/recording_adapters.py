@@ -24,6 +24,10 @@ from stamphunt.targets.reference import ReferenceTarget
 from stamphunt.targets.threaded import ThreadedSession, WriteRefusedError
 from tests.independent.stamps import describe_block
 from tests.independent.stores.protocol import receive_message, send_message
+from tests.support.read_timeouts import READ_TIMEOUTS_VARIABLE, remove_read_timeouts
+
+if READ_TIMEOUTS_VARIABLE in os.environ:
+    remove_read_timeouts(setattr)
 
 
 class EventLog:

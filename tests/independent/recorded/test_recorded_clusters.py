@@ -2,6 +2,8 @@
 
 from functools import partial
 
+import pytest
+
 from tests.independent.cluster_harness import Outage, RecordedClusterRun
 from tests.independent.store import WRITE_DEFECTS, DirectoryStore
 from tests.support.runs import ENDLESS_LOAD
@@ -47,6 +49,7 @@ def test_client_host_that_returns_with_old_spools_causes_no_finding(tmp_path):
         run.finish_load(MIN_LOAD_SECONDS).check_passing_run()
 
 
+@pytest.mark.usefixtures("disable_read_timeouts")
 def test_defects_are_reported_after_the_loss_of_a_history_node(tmp_path):
     outages = [
         Outage(1, "kill", "etcd", 0, 3),

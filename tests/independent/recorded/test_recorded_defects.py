@@ -10,6 +10,8 @@ from tests.independent.harness import RecordedRun
 from tests.independent.store import READ_DEFECTS, WRITE_DEFECTS, DirectoryStore
 from tests.support.runs import ENDLESS_LOAD, run_command, wait_until
 
+pytestmark = pytest.mark.usefixtures("disable_read_timeouts")
+
 # A read that times out is abandoned, which would excuse an injected one.
 SETTINGS = {"duration": "7s", "workload": {"operation_timeout": "20s"}}
 
