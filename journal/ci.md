@@ -108,6 +108,7 @@ The verdicts of one whole run also gave each limit's margin: the load was at lea
 | `test_store_passes_generated_faults_while_it_rebalances[cephfs]` | It waited 180 s for the generator to draw a pause of a server, and two long sequences of kills came first | A kill and a pause are templates, and a drawn fault must follow |
 | `test_resume_repeats_the_closing_probes_that_gave_up` | Its injected errors count as indirect near a stall, and had reached 70% of that limit | Only the probes fail, and `max_error_fraction` has its default again |
 | `test_a_correct_store_passes_through_clock_and_process_faults` | Judge lag paused the load, so the power loss destroyed no outcome | Its load does not pause |
+| `test_copy_of_a_later_extent_is_audited`, on virtual time | Two scripts were damaged, and after a change of the schedule clients read both first. The audit also found both, but a script has one finding of each kind | Clients are served undamaged content |
 | The default run without a bug | It needs 2.3 cores, and observes almost no heal on a saturated machine | Its nodes' session has niceness -10. It then passed beside six other tests on four cores |
 
 **Longest first overloads the first minutes.** Runs of the reference store that began in the first minute were stalled for 10 s in the median, and those after the eighth for at most 0.4 s.

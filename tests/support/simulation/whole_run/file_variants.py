@@ -101,6 +101,8 @@ def lose_unsynced_data_in_a_kill():
 
 
 def damage_only_beyond(min_offset):
+    """Clients never see the damage, because a script has one finding of each kind: the first."""
+
     def draw_change(injector, group, *_):
         paths = group.expected.list_files()
         pages = [
@@ -113,6 +115,7 @@ def damage_only_beyond(min_offset):
         )
 
     DefectInjector._draw_change = draw_change
+    store_module.SimulatedStore.serve_tree = lambda _, group, *__: group.expected
 
 
 def corrupt_one_unsynced_copy(does_stat_fail, is_zeroed=False):
