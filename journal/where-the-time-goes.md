@@ -73,3 +73,17 @@ The first guess for the heals was that the repeated reads starved the first ones
 ## With those changes too
 
 **Question for separate machines.** Are 97% of the injections reported, and does the 30-minute run pass?
+
+**With bugs.** Commit e3507975, without the last changes; 120 s of load, one run. It reported 1,819 of 2,043 injections (89%), and none of its 2,275 findings
+was false: `lost_heal` 900 of 1,079, `stale_replica` 831 of 848 and `torn_write` 88 of 116. The misses were not traced. It was scored and ended after 200 s of
+its last comparison, which [change tokens had made slow](incremental-audit.md#what-failed).
+
+**The first 30-minute run** (b7823ef3) was ended after 9 minutes. The coordinator's machine was destroyed, a standby took over, and the load never
+resumed. The standby's machine had a member of etcd, and lost 43% of its time to the host. Its listener had 2,563 waiting connections. It accepted one per
+step of its event loop, about 65 a second, and each peer had given up 35 s before, so 30% of its samples were handshakes that failed. In the second run the
+same takeover had worked, on a faster machine. A listener now closes such connections unread, and accepts 16 live ones per step. A longer timeout for the
+peers would only have moved the limit.
+
+A history node's disk grew by 339 MiB in 3.5 million writes: 1,200 bytes per write on all twelve, where `validate` expected 275. It now counts the observations.
+
+**Question for separate machines.** Does the 30-minute run pass with that fix? The store's servers were stalled for 82% of the load, so they get 64 more cores.

@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -104,6 +105,18 @@ async def test_tls_admits_only_the_certificate_of_the_cluster(tmp_path, monkeypa
             await assert_server_answers(server, Credentials(b"token", tmp_path / "other"))
         await wait_until(lambda: "TLS handshake failed" in caplog.text)
         await assert_server_answers(server, own)
+
+
+async def test_peers_that_have_given_up_cost_no_handshake(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr(network_module, "is_loopback", lambda host: False)
+    create_credentials(tmp_path / "own", [])
+    credentials = Credentials(b"token", tmp_path / "own")
+    with start_server(credentials) as server:
+        endpoint = server.endpoints["server-0"]
+        for _ in range(100):  # the event loop does not run meanwhile
+            socket.create_connection((endpoint.host, endpoint.port)).close()
+        await asyncio.gather(*(assert_server_answers(server, credentials) for _ in range(40)))
+    assert "TLS handshake failed" not in caplog.text
 
 
 async def test_paced_handshakes_start_one_at_a_time(tmp_path, monkeypatch):

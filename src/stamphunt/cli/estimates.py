@@ -45,6 +45,9 @@ _AUDIT_SECONDS_PER_COPY = 0.001  # two passes, the read-back and the closing pro
 _SCRIPT_AUDIT_SECONDS = 6.0
 _STORE_BYTES_PER_FILE_STEP = 2000
 _HISTORY_BYTES_PER_FILE_STEP = 100
+# The heal rule's records under generated faults; see journal/where-the-time-goes.md.
+_OBSERVATION_BYTES_PER_WRITE = 250
+_MAX_OBSERVATION_BYTES_PER_SECOND = 400_000  # of a history node
 
 
 class AuditEstimates(Struct, kw_only=True):
@@ -115,6 +118,12 @@ def compute_estimates(scenario: Scenario, server_count: int, contract: Contract)
     fixed_seconds += _SCRIPT_AUDIT_SECONDS if workload.files else 0
     history_bytes = record_count * RECORD_SIZE * _HISTORY_COPY_COUNT + index_bytes
     history_bytes += file_steps * _HISTORY_BYTES_PER_FILE_STEP * _HISTORY_COPY_COUNT
+    if contract.compare_replicas:
+        node_seconds = scenario.checker.node_count * scenario.duration
+        history_bytes += _HISTORY_COPY_COUNT * min(
+            _OBSERVATION_BYTES_PER_WRITE * block_writes,
+            _MAX_OBSERVATION_BYTES_PER_SECOND * node_seconds,
+        )
     history_bytes += _OUTPUT_DIRECTORY_SIZE + _SPOOL_SIZE * workload.client_count
     history_memory = min(index_bytes, _MAX_HISTORY_NODE_MEMORY * scenario.checker.node_count)
     return Estimates(

@@ -22,6 +22,8 @@ logger = logging.getLogger(__name__)
 _CONNECT_TIMEOUT_SECONDS = 5.0
 _TLS_HANDSHAKE_TIMEOUT_SECONDS = 30.0
 _PACED_HANDSHAKE_INTERVAL_SECONDS = 0.01  # one takes about 3 ms of the event loop's time
+_MAX_HANDSHAKES_PER_STEP = 16  # of the event loop, for accepted connections
+_TCP_ESTABLISHED = 1  # the first byte of TCP_INFO
 _IP_BIND_ADDRESS_NO_PORT = 24  # ip(7); the socket module names it from Python 3.12
 
 
@@ -55,6 +57,26 @@ async def _connect_socket(tcp: socket.socket, endpoint: Endpoint) -> None:
         loop.remove_writer(tcp.fileno())
     if number := tcp.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
         raise OSError(number, os.strerror(number))
+
+
+def _accept_live_peers(
+    listener: socket.socket, tcp: socket.socket, address: object
+) -> list[tuple[socket.socket, object]]:
+    """Return `tcp` and further waiting connections, without those whose peer has given up.
+
+    A busy process that spent a handshake on each of those would never reach a live one.
+    """
+    accepted = []
+    with contextlib.suppress(OSError):  # the queue is empty, or the caller gets the error next
+        while True:
+            if tcp.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == _TCP_ESTABLISHED:
+                accepted.append((tcp, address))
+            else:
+                tcp.close()
+            if len(accepted) == _MAX_HANDSHAKES_PER_STEP:
+                break
+            tcp, address = listener.accept()
+    return accepted
 
 
 class Network:
@@ -209,7 +231,11 @@ class Network:
                 except OSError as error:
                     logger.warning("accept failed: %r", error)
                     await asyncio.sleep(0.1)
-                else:
+                    continue
+                accepted = [(tcp, address)]
+                if context is not None:
+                    accepted = _accept_live_peers(listener, tcp, address)
+                for tcp, address in accepted:
                     self._tasks.start_task(self._serve_socket(tcp, address, context))
 
     async def _serve_socket(
