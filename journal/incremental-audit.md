@@ -47,13 +47,14 @@ The last writable files are compared twice, because the closing probes change th
 - **Tokens for every last comparison.** At 400 servers with sparse files it took 97 s, and with 2,048 files no verdict came within 280 s,
   where the second pass had needed under a minute. The coordinator's work is per cell, and those runs had 100,000 to 800,000 cells of
   10 to 300 KB. A full audit now tracks cells only from 16 MiB on average. Listing the findings at each step took another 35%, and is cached.
-  Still open: a sweep takes one step per run of verified cells, and reads the page's tokens again in each.
+  A sweep also took one step per run of verified cells, and read the page's tokens again in each. A batch now reads around verified files.
 - **Byte shares as assertions in the simulation.** Its store has 18 MiB, of which the samples and the probes' neighbors are half.
 
 ## Not done
 
 - No run has had more than 30 GiB, and the case of 2 PiB with simulated disks was not run. The coordinator computes a digest per cell in
   Python, and keeps about 10 bytes for each, so 33 million extents are untested.
+- A lane needs two batches for a file, of a second or more each. So thousands of small files need minutes, which the schedule ignores.
 - Scripted files are still read after the load.
 - A file's client reads do not resume after its read-back.
 - The scrub still runs beside the verification.

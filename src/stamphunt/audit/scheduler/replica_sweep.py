@@ -3,13 +3,16 @@
 import asyncio
 import math
 from contextlib import AbstractAsyncContextManager, nullcontext
+from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
 from stamphunt.audit.extent_map import ExtentMap
 from stamphunt.audit.protocol import ScanOptions
 from stamphunt.audit.scheduler.acknowledged import find_acknowledged_blocks
-from stamphunt.audit.scheduler.cells import Cells
+from stamphunt.audit.scheduler.cells import NO_DIGEST, Cells
+from stamphunt.audit.scheduler.comparator import ComparisonOutcome
 from stamphunt.audit.scheduler.cursors import Cursors
 from stamphunt.audit.scheduler.environment import FloatArray
 from stamphunt.audit.scheduler.replica_files import check_replica_files
@@ -19,8 +22,11 @@ from stamphunt.audit.scheduler.verified_ranges import (
     VerifiedRange,
     clip_before_verified,
     iterate_verified_ranges,
+    join_verified_files,
     list_outdated_blocks,
     sample_replica_blocks,
+    select_verified_files,
+    split_by_files,
 )
 from stamphunt.audit.scope import ADDRESS_LIMIT, NO_ADDRESSES, Ranges, Scope, merge_addresses
 from stamphunt.audit.worker.protocol import ComparisonRequest
@@ -30,6 +36,12 @@ from stamphunt.model.placement import ExtentState
 from stamphunt.targets.placement_client import LocatedExtent
 
 _SERVER_QUEUE_DEPTH = 8
+
+
+class _Batch(NamedTuple):
+    end: int
+    outcome: ComparisonOutcome
+    has_file_defect: bool
 
 
 class ReplicaSweep(Sweep):
@@ -92,35 +104,68 @@ class ReplicaSweep(Sweep):
             self.lacks_servers[mask] = np.isin(extent_map.extent_group.numbers, list(blocks))
             self.cursors.advance_extents(mask, ADDRESS_LIMIT)
             return
-        services, cells = self._services, None
-        if copies := services.copies:
-            cells = await copies.load_cells(extent_map, ranges)
-            cells.digests = await copies.read_digests(extent_map, cells)
-            needs_load = not services.is_repetition
-            count = len(extent_map.locations)
-            if skipped := list(iterate_verified_ranges(cells, count, ranges, False, needs_load)):
-                for verified in skipped:
-                    if await self._confirm_range(copies, extent_map, ranges, cells, verified):
-                        self._skip_range(mask, verified)
-                return
-            ranges = clip_before_verified(cells, ranges, False, needs_load)
+        if copies := self._services.copies:
+            await self._advance_cells(copies, extent_map, mask, ranges, is_early, window_end)
+        elif batch := await self._read_batch(extent_map, ranges, is_early, window_end):
+            self._apply_outcome(batch.outcome)
+            self.cursors.advance_extents(mask, batch.end, batch.outcome.result.read_counts)
+
+    async def _read_batch(
+        self, extent_map: ExtentMap, ranges: Ranges, is_early: bool, window_end: float
+    ) -> _Batch | None:
+        """Compare a prefix of `ranges`. Return None if that has to be repeated."""
+        services = self._services
         options = ScanOptions(queue_depth=self._queue_depth, skip_holes=True, may_end_early=True)
         end, outcome = await self._compare_batch(extent_map, ranges, options)
         if is_early and len(outcome.list_open_addresses()):
             await self._delay_batch(window_end)
-            return
+            return None
         has_file_defect = await check_replica_files(
-            self._environment, services.generation, extent_map, ranges.clip(0, end), comparator
+            self._environment,
+            services.generation,
+            extent_map,
+            ranges.clip(0, end),
+            services.comparator,
         )
-        self._apply_outcome(outcome)
-        result = outcome.result
-        self.cursors.advance_extents(mask, end, result.read_counts)
-        if copies and cells and not has_file_defect:
+        return _Batch(end, outcome, has_file_defect)
+
+    async def _advance_cells(
+        self,
+        copies: VerifiedCopies,
+        extent_map: ExtentMap,
+        mask: BoolArray,
+        ranges: Ranges,
+        is_early: bool,
+        window_end: float,
+    ) -> None:
+        """Skip what is verified at the cursor. Or else read one batch, around verified files."""
+        cells = await copies.load_cells(extent_map, ranges)
+        cells.digests = await copies.read_digests(extent_map, cells)
+        needs_load, count = not self._services.is_repetition, len(extent_map.locations)
+        if skipped := list(iterate_verified_ranges(cells, count, ranges, False, needs_load)):
+            for verified in skipped:
+                if await self._confirm_range(copies, extent_map, ranges, cells, verified):
+                    self._skip_range(mask, verified)
+            return
+        is_verified = select_verified_files(cells, needs_load)
+        others = replace(cells, digests=np.where(is_verified, NO_DIGEST, cells.digests))
+        verified_ranges, ranges = split_by_files(
+            clip_before_verified(others, ranges, False, needs_load), cells.starts[is_verified]
+        )
+        if (batch := await self._read_batch(extent_map, ranges, is_early, window_end)) is None:
+            return
+        result = batch.outcome.result
+        if not batch.has_file_defect:
             wrong = NO_ADDRESSES if result.first is None else result.first.addresses
-            start, position = int(ranges.starts[0]), min(services.generation.positions)
-            copies.save_rows(
-                cells, cells.record_batch(start, end, wrong, result.read_counts, position)
-            )
+            start, position = int(ranges.starts[0]), min(self._services.generation.positions)
+            is_changed = others.record_batch(start, batch.end, wrong, result.read_counts, position)
+            copies.save_rows(others, is_changed)
+        verified = join_verified_files(cells, is_verified, count, batch.end)
+        if not verified.cell_mask.any() or await self._confirm_range(
+            copies, extent_map, verified_ranges, cells, verified
+        ):
+            self._apply_outcome(batch.outcome)
+            self.cursors.advance_extents(mask, batch.end, result.read_counts + verified.read_counts)
 
     async def _confirm_range(
         self,

@@ -51,6 +51,35 @@ def get_verified_ends(cells: Cells, is_read_back: bool, needs_load: bool) -> Int
     return np.where(is_ignored, cells.starts, cells.get_cursors(is_read_back))
 
 
+def select_verified_files(cells: Cells, needs_load: bool) -> BoolArray:
+    """Mark the cells of the files in which all of `cells` are compared to their end."""
+    files, is_partial = (
+        cells.starts >> FILE_SHIFT,
+        get_verified_ends(cells, False, needs_load) < cells.ends,
+    )
+    return ~np.isin(files, files[is_partial])
+
+
+def split_by_files(ranges: Ranges, addresses: Int64Array) -> tuple[Ranges, Ranges]:
+    """Return the ranges in the files of `addresses`, and the others."""
+    mask = np.isin(ranges.starts >> FILE_SHIFT, addresses >> FILE_SHIFT)
+    starts, ends = ranges.starts, ranges.ends
+    return Ranges(starts[mask], ends[mask]), Ranges(starts[~mask], ends[~mask])
+
+
+def join_verified_files(
+    cells: Cells, mask: BoolArray, extent_count: int, end: int
+) -> VerifiedRange:
+    """Return the part below `end` of the cells that `select_verified_files` has marked."""
+    is_counted, read_counts = mask & (cells.ends <= end), np.zeros(extent_count, np.int64)
+    np.add.at(
+        read_counts, cells.extent_indexes[is_counted], cells.rows["compared_count"][is_counted]
+    )
+    return VerifiedRange(
+        np.ones(extent_count, np.bool_), mask & (cells.starts < end), end, read_counts
+    )
+
+
 def clip_before_verified(
     cells: Cells, ranges: Ranges, is_read_back: bool, needs_load: bool
 ) -> Ranges:
