@@ -38,7 +38,7 @@ from stamphunt.targets.placement_client import LocatedExtent
 _SERVER_QUEUE_DEPTH = 8
 
 
-class _Batch(NamedTuple):
+class _ComparedBatch(NamedTuple):
     end: int
     outcome: ComparisonOutcome
     has_file_defect: bool
@@ -112,7 +112,7 @@ class ReplicaSweep(Sweep):
 
     async def _read_batch(
         self, extent_map: ExtentMap, ranges: Ranges, is_early: bool, window_end: float
-    ) -> _Batch | None:
+    ) -> _ComparedBatch | None:
         """Compare a prefix of `ranges`. Return None if that has to be repeated."""
         services = self._services
         options = ScanOptions(queue_depth=self._queue_depth, skip_holes=True, may_end_early=True)
@@ -127,7 +127,7 @@ class ReplicaSweep(Sweep):
             ranges.clip(0, end),
             services.comparator,
         )
-        return _Batch(end, outcome, has_file_defect)
+        return _ComparedBatch(end, outcome, has_file_defect)
 
     async def _advance_cells(
         self,
