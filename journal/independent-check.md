@@ -439,3 +439,41 @@ A late or lost heal is *proven* if the record has it 2.5 s past its deadline. Ev
 - From reading only: `HealState.heal_results` grows with every fault, and is in every checkpoint.
 
 Not checked: the shedding of work in c8d3122, separate machines, and more than a few minutes of load.
+
+## The check of change tokens, omitted holes and the smaller sample
+
+A tester who had written none of them checked commits c203c08b to ab3eb7a9, on six cores of a busy machine.
+
+**Method.** `RecordedRun` logged every call and reply, on `DirectoryStore` or on the reference store under generated faults. The oracle
+compared that record with the export, and for a correct store with the reads and the stored copies. A script changed copies directly,
+in the incremental audit once the store had seen their read-back. It did so in the load, in the heal window, in the first closing probe, or while
+the run was killed. The kinds were a byte with its mtime restored, the same on all copies, a truncation, an extension, a rename, a swap,
+a punched hole, an unlink, a new or an old mapping, and an emptied server. Each had its own file, which had to get a finding.
+
+| Promise | Result |
+|---|---|
+| A verified copy that changes is read again | 262 of 264 files in 24 runs were reported, and no other file. The two misses are the defect below |
+| A correct store passes | 14 of 14 local runs: with kills of each role, `update`, `finish`, `--resume`, rewritten copies, a wipe, a power loss and an external fault |
+| A wipe in the verification has its server read again | With `lost_heal`: 226 findings, all on injected blocks |
+| `duration` is fixed once a file is read-only | `update` exits with 2, and still changes the rate |
+| `verify` and `--continue-from` read everything | Each found all 10 files that were damaged after a pass, and nothing in correct stores |
+| Every write has an intent, and every reply its outcome | Held in each run that the oracle could read; it cannot read scripted files |
+| Tokens work on real stores, and CephFS gets the full scan | GlusterFS and MooseFS reported an overwritten and a truncated copy. GlusterFS passed with 17 kills and pauses. CephFS had the basis `full` |
+| Omitted holes hide nothing | A stray extent, a lost extent and a lost copy were reported on GlusterFS (2 TiB) and MooseFS (6 TiB), and the first two on CephFS (16 GiB) |
+| Checker faults hide no breach | 14 cluster runs reported 500 of 506 proven violations, or 98.8%. All 15 runs with one proven breach failed. No false finding or missing intent in 1.1 million writes |
+| Checker faults give the incremental audit no finding | 5 cluster runs of the reference store had none. Three were `inconclusive` for unobserved deadlines, each with a scanner paused for 7 to 12 s |
+| `quick` passes, and fails with each bug | `lost_heal`, `torn_write` and `stale_replica` had 150, 18 and 18 findings, all on injected blocks |
+
+The six misses are late heals. Four followed a kill of the node on the server's own machine, one a pause of its scanner, and one a
+history node's reboot.
+
+**Defect: a wrong `pass` on tmpfs.** A mapping sets ctime only at its first write after a page's writeback. On ext4, the scanner's
+direct read causes that writeback, so the same damage was found. On tmpfs nothing does, and the preflight's proof passes if the store's
+ordinary writes use `write`. Since 0148bd95, a file in memory has no token.
+
+**A limit, now documented.** Of six shards planted on one brick in holes, only the one that a lookup finds was reported.
+
+**Wrong guess.** The first runs of the full audit did not test tokens: the closing probes write to every file of up to 256. Later ones
+damaged only files without a probe.
+
+Not checked: separate machines, a reboot of a server, a step of its clock, XFS with an old mapping, and more than a minute of load.
