@@ -428,6 +428,32 @@ def test_open_fault_of_a_possible_former_holder_excuses_zeros_whatever_its_water
     assert not log.checker.state.violations.by_address
 
 
+@pytest.mark.parametrize("watermark_seconds", [12.5, 11])
+@pytest.mark.parametrize(
+    ("server", "fault_begin", "read_times", "expected"),
+    [
+        (5, 5, (2, 12), "violated"),
+        (5, 5, (12,), "unobserved"),
+        (3, 5, (2, 12), "violated"),
+        (5, 0.5, (2, 12), "met"),
+    ],
+)
+def test_move_after_a_wrong_read_adds_no_fault_that_excuses_it(
+    watermark_seconds, server, fault_begin, read_times, expected
+):
+    """The copy moves to server 3. Only a fault from before `located_at` excuses its zeros."""
+    log, fields = HealLog(), {"may_be_replacement": True, "located_at": convert_time(1)}
+    log.write(1)
+    log.fault(fault_begin, 9, server)
+    for seconds in read_times:
+        log.read(seconds, ZEROED, **fields)
+    log.update(12.5, watermark_seconds=watermark_seconds)
+    log.read(13, RIGHT[:2], SHORT, **fields)
+    log.read(14, RIGHT, MOVED, **fields)
+    log.finish()
+    assert next(item.result for item in log.results if item.subject == ADDRESS) == expected
+
+
 @pytest.mark.parametrize(
     ("fault_begin", "healed_at", "expected"),
     [(49, 53, []), (49.9, 53, []), (49.9, 70, ["not_read"]), (50.5, 53, ["unconfirmed"])],

@@ -64,6 +64,7 @@ class SuspectRead(Struct, array_like=True):
     is_located: bool  # a later query has returned the same location
     evidence: ReplicaViolation
     is_overdue: bool = False  # all faults before it are known, and it began after the deadline
+    located_at: int = NEVER  # that of the block at this read. A later move excuses nothing.
 
 
 class HealResult(Struct, frozen=True, array_like=True):
@@ -252,6 +253,7 @@ class BlockObligation(Struct, array_like=True):
             wrong = self._select_proven_servers(server, servers)
             evidence = ReplicaViolation(block, state, wrong, self.servers, suspect.since, position)
             item = SuspectRead(server, suspect.content, *times, is_repeated, is_located, evidence)
+            item.located_at = self.located_at
             if self._is_overdue(item, faults, window):
                 self.wrong_reads[_MAX_WRONG_READS - 1 :] = [item]
                 if is_repeated:
@@ -373,8 +375,14 @@ class BlockObligation(Struct, array_like=True):
         return None
 
     def _get_scope(self, read: SuspectRead) -> ServerScope:
-        """The store does not say where it will put a missing copy."""
-        return None if read.server == NO_SERVER else self.servers
+        """The store does not say where it will put a missing copy.
+
+        A server that has received the block after `read` cannot have delayed its heal.
+        """
+        if read.server == NO_SERVER:
+            return None
+        added = {*(self.location.servers if self.location else ())} - {*read.evidence.servers}
+        return tuple(server for server in self.servers if server not in added)
 
     def _get_watermark(self, read: SuspectRead, faults: FaultHistory) -> int:
         scope = self._get_scope(read)
@@ -384,9 +392,10 @@ class BlockObligation(Struct, array_like=True):
         scope = self._get_scope(read)
         deadline = faults.compute_deadline(Bound.LATEST, read.since, window, scope, read.end)
         # A new copy has the deadline of the fault that cost its predecessor.
-        losses: list[tuple[ServerScope, int]] = [(self.departed_servers, self.located_at)]
+        located_at = min(read.located_at, self.located_at)
+        losses: list[tuple[ServerScope, int]] = [(self.departed_servers, located_at)]
         if read.content <= ZEROS and self.may_be_replacement:
-            losses.append((None, self.located_at))
+            losses.append((None, located_at))
         for loss in losses:
             replacement = faults.compute_replacement_deadline(Bound.LATEST, *loss, scope, read.end)
             deadline = max(deadline, replacement or deadline)
