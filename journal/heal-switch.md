@@ -92,5 +92,14 @@ After the fixes that those led to, 10 further runs reported 373 of 380. No findi
 In the simulation, with 400 servers under generated faults for 20 s (`LargeCase`, one seed, about 740 faults), a store that failed a tenth of its calls on healthy
 replica sets was `inconclusive` by `max_error_fraction`. A correct store with one server stalled for 80% of the time passed, with no heal unobserved. The tests use 48 servers.
 
-128 new generated cases from seed 100000, at 3b9c4428, had no false finding, no `met` beside a breach, and no breach that passed. Four violated another property, and are
-not analyzed. In 100019 and 100086 the run failed, but one breach had no finding of its own. A correct store was `inconclusive` in 100088, and in the continuation of 100078.
+128 new generated cases from seed 100000, at 3b9c4428, had no false finding and no breach that passed. Four violated a property. They were run again at 9e42ccd9:
+
+| Seed | Result |
+|---|---|
+| 100019 | **A breach was `met`.** A media error outlasted its deadline, and the copy moved while those reads waited for the fault watermark. They were then judged with the time of the new location, so a fault of an unrelated server excused them. A fault of the destination did the same. Both could hide a proven violation, and a read now keeps its own location's time and servers. The seed still lacks that finding: without versions it needs 32 reads, and the copy moved after 20 |
+| 100086 | The property is too strict. A missing copy has one finding per extent, and the property requires one for each of its blocks |
+| 100088 | A correct store is `inconclusive`. A pause lies within a power loss of the same server, and both heals are `superseded`. It is not fixed |
+| 100078 | No violation any more |
+
+The comparison with the truth missed that `met`, because the shortage during the move gave the obligation another start than the write's.
+`test_generator_pauses_until_the_deadline_of_a_missing_copy_is_enforced` once had a `met` beside a missing copy. 39 seeds did not reproduce it, and its cause is unknown.

@@ -51,3 +51,15 @@ and with their process stopped for up to 3.5 s about once a second.
 The changes in [ci.md](ci.md#races-and-hangs-that-a-whole-run-meets) had a second reading too. All keep or add assertions, but one:
 `test_full_output_directory_is_named_without_a_traceback` now requires exit code 3 if the run has written an `inconclusive` verdict and its report.
 That is the documented code. The test still rules out `pass`, a finding and a traceback, and requires the cause.
+
+**A second reading of the tests of scripted heals, and of the bounds of the observer.** No mechanism was removed for it.
+
+| Test | Result |
+|---|---|
+| `test_script_obligations.py` | Its predecessor tested that an outage of the coordinator makes a heal unobserved, a rule that is gone. It checks exact counts on both sides of each deadline. The case with a stall has no successor |
+| `test_simulated_script_heals.py` | Stricter: two cases now require `pass` and `fail` instead of `inconclusive`, and all check the violated heal |
+| `test_violations.py` | The expected values are unchanged. Three tests add a fault update, which a late heal now needs, and a new test omits it |
+| `test_simulated_files.py` | It compares the same three fields, by name |
+| `test_read_beyond_the_age_limit_is_counted_and_its_bytes_are_judged` | Its times moved by the 60 s that a read stays open longer. Its assertions are unchanged |
+| `test_crash_after_a_finding_repeats_no_read` | It no longer compares the counts of two runs. It requires that the successor has the step `PROBE` and logs no work before its verdict, which is its claim |
+| `filestore/test_gateway.py` | The group has three members instead of one. The old assertions are unchanged |
