@@ -87,3 +87,10 @@ peers would only have moved the limit.
 A history node's disk grew by 339 MiB in 3.5 million writes: 1,200 bytes per write on all twelve, where `validate` expected 275. It now counts the observations.
 
 **Question for separate machines.** Does the 30-minute run pass with that fix? The store's servers were stalled for 82% of the load, so they get 64 more cores.
+
+**The second 30-minute run** (d9db0db3, 388 cores) was ended after 10 minutes. It kept its rate through the loss of all three machines, with 2 of 578 heals
+unobserved. But two partitions between a server and the metadata service never ended, which would have left the run `pending`. Their orders had also
+gone to the first coordinator's machine, which stands for a metadata node that no machine lists. The reference store's own processes enforce such a
+fault, so that agent no longer gets it.
+
+**Question for separate machines.** The same, with that fix.

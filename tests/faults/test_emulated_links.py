@@ -7,6 +7,8 @@ import pytest
 from msgspec import structs
 
 from stamphunt.faults.links.emulated import install_link_filter
+from stamphunt.faults.links.rules import list_order_machines
+from stamphunt.faults.protocol import FaultOrder
 from stamphunt.model.errors import ConfigurationError
 from stamphunt.model.fault_settings import FaultSettings, validate_faults
 from stamphunt.model.run import Endpoint
@@ -28,6 +30,16 @@ def create_link_spec(*faults):
         machine_indexes=spec.machine_indexes | {"metadata": [0]},
         endpoints=spec.endpoints | {"gateway-0": Endpoint(spec.endpoints["relay-0"].host, 7200)},
     )
+
+
+@pytest.mark.parametrize(("has_services", "expected"), [(True, [2]), (False, [0, 2])])
+def test_emulated_link_to_the_metadata_service_needs_no_agent_of_the_coordinator(
+    has_services, expected
+):
+    spec = create_link_spec(LINK | {"action": "partition", "sides": [["server-1"], ["metadata-0"]]})
+    spec = structs.replace(spec, machine_indexes=spec.machine_indexes | {"server": [1, 2, 3]})
+    order = FaultOrder(id="f0", settings=spec.scenario.faults[0], index=0)
+    assert list_order_machines(spec, order, has_services) == expected
 
 
 class Peers:

@@ -26,9 +26,12 @@ def list_order_machines(spec: RunSpec, order: FaultOrder, has_services: bool) ->
     """Return the indexes of the machines whose agents must get `order`."""
     if is_emulated_metadata_fault(order.settings, has_services):
         return sorted({*spec.machine_indexes["server"], *spec.machine_indexes["client"]})
-    return sorted(
-        {spec.machine_indexes[role][index] for role, index in list_link_nodes(spec, order)}
-    )
+    nodes = list_link_nodes(spec, order)
+    if has_services:
+        # The store's own processes filter these links. The metadata node's machine is that of
+        # the first coordinator, and a fault that waited for it would not end after its loss.
+        nodes = [(role, index) for role, index in nodes if role != "metadata"] or nodes
+    return sorted({spec.machine_indexes[role][index] for role, index in nodes})
 
 
 def build_link_rules(spec: RunSpec, order: FaultOrder) -> list[LinkRule]:
