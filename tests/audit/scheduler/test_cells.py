@@ -60,7 +60,8 @@ def test_only_contiguous_matches_under_one_digest_are_skipped(geometry):
     assert middle not in list_skipped(cells, group)
     record_batch(cells, middle, end, [wrong])
     skipped = list_skipped(cells, group)
-    assert {middle, wrong - 1} <= skipped and wrong not in skipped and max(skipped) < end
+    assert middle in skipped and wrong not in skipped and max(skipped) < end
+    assert not cells.rows[cells.locate_addresses(np.array([wrong]))]["compared_offset"].any()
     cells.digests[cells.locate_addresses(np.array([middle]))] = 9
     record_batch(cells, middle, end)
     assert middle - 1 not in list_skipped(cells, group)

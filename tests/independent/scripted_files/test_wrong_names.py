@@ -17,7 +17,10 @@ from tests.support.runs import COMMAND, run_command, wait_until
     [("ReplacedNameIsCachedAsAbsent", "missing_file"), ("NewNameExistsOnce", "unexpected_file")],
 )
 def test_wrong_answer_about_a_name_fails(tmp_path, name, expected_kind):
-    verdict, findings = check_store(tmp_path, name, {})
+    # A cache may answer ENOENT for a name that was just absent. So 6 s of load provoke only
+    # about three illegal answers, and sometimes none.
+    settings, arguments = {"duration": "60s"}, ["--stop-on-fail"]
+    verdict, findings = check_store(tmp_path, name, settings, arguments=arguments)
     assert verdict["verdict"] == "fail"
     assert {item["kind"] for item in findings} == {expected_kind}
 

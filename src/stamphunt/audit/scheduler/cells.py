@@ -111,10 +111,16 @@ class Cells:
     ) -> BoolArray:
         """Update the rows after a read of [start, end), and mark those that have changed.
 
-        A cell ends at its first block of `wrong_addresses`. `read_counts` is by extent index.
+        `read_counts` is by extent index. It cannot be divided, so a cell with a block of
+        `wrong_addresses` does not advance, and loses its row if that covers the block.
         """
         ends = np.minimum(self.ends, end)
-        np.minimum.at(ends, self.locate_addresses(wrong_addresses), wrong_addresses)
+        wrong_cells, is_refuted = self.locate_addresses(wrong_addresses), np.zeros(len(ends), bool)
+        ends[wrong_cells] = start
+        is_refuted[wrong_cells[wrong_addresses < self.get_cursors(is_read_back)[wrong_cells]]] = (
+            True
+        )
+        self.rows[is_refuted] = 0
         mask: BoolArray = (self.digests != NO_DIGEST) & (ends > np.maximum(self.starts, start))
         mask &= start <= self.get_cursors(is_read_back)
         rows, name = self.rows, "read_back" if is_read_back else "compared"
@@ -130,4 +136,5 @@ class Cells:
         # A batch across files has one count per extent, which goes to its first cell.
         indexes, firsts = np.unique(self.extent_indexes[mask], return_index=True)
         rows[f"{name}_count"][np.flatnonzero(mask)[firsts]] += read_counts[indexes]
+        mask |= is_refuted
         return mask
