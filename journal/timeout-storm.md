@@ -106,6 +106,15 @@ Each figure is one run. With the former sample of unknown writes, the replay gav
 Rejected: an observer in a process of its own, since the judge of one shard needed only 30 CPU-s in that run. A hard limit on the sample,
 since one long fault would then leave nothing for the next. A replay in the background, since its results must not depend on timing.
 
+`timeout_storm.toml` on 32 idle cores, alternately. All runs passed, with no warning about the clock.
+
+| Version | Lag p99, s | Paused, s | Acknowledged writes, thousands | Checker CPU-s | To the verdict, s |
+|---|---|---|---|---|---|
+| 2d096e4 | 12.4, 10.0, 12.4 | 24.5, 14.7, 16.4 | 590, 651, 593 | 3,038, 3,084, 2,948 | 96, 102, 97 |
+| 9e42ccd9 | 0.84, 0.77, 0.84 | 0, 0, 0 | 888, 880, 877 | 2,872, 2,894, 2,842 | 116, 118, 116 |
+
+The verdict comes 20% later, after 48% more writes. The goals of 0.5 s and 900 CPU-s are missed.
+
 ## Wrong guesses
 
 - The index of the obligations and the limit for silent hosts looked sufficient. With a load of 40 s on 32 idle cores, the lag p99 was 16.8, 5.9 and 6.5 s, against 10.9, 5.7 and 12.9 s of 2d096e4.
@@ -118,7 +127,7 @@ since one long fault would then leave nothing for the next. A replay in the back
 - One observation of thousands of blocks is one step of the heal rule: up to 1.6 s in the recorded log.
 - Each release still passes over the events that end abandoned reads, which wait for 90 s: about 1 ms per batch at 150,000 events.
   `list_unreported_writes` scans the table while a host is silent, in 6 ms instead of 22.
-- The last version has not run `timeout_storm.toml` on 32 idle cores. The clients alone take more than the goal of 900 CPU-s: about 500 in 40 s of load.
+- The clients alone take more than the goal of 900 CPU-s: about 500 in 40 s of load.
 - One shard with all 625 clients on 6 busy cores still has a lag p99 of 6.8 s and pauses for 2.5 s, against 14.1 and 14.5 s. Both runs were `inconclusive`, because of stalls.
 - The default run on one core pauses its load for 14 to 18 of 30 s. A session for each judge, and so a share of its own, made the lag worse: 21 to 198 s against 20 to 27 s.
 - A poll still visits every watched violation and every missing copy.
