@@ -23,7 +23,9 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [One coordinator owns all fault sequences](one-coordinator.md)
 - [The cost of scripted files](scripted-file-cost.md)
 - [Estimates in `stamphunt validate`](scenario-estimates.md)
+- [The CPU time of clients, relays and scanners](checker-cost.md)
 - [The cost of a journal request](journal-request-cost.md)
+- [What patching case by case fixed and cost](verdict-corrections-and-their-costs.md)
 
 ## Heals and the audit
 
@@ -41,6 +43,7 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [The order of the last steps](closing-order.md)
 - [The read-back's replies reach the judge](read-back-replies.md)
 - [Copies of scripted files and the heal rule](scripted-copies-and-the-heal-rule.md)
+- [Change tokens and the incremental audit](incremental-audit.md)
 
 ## History and judging
 
@@ -108,8 +111,8 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [The posix and gluster adapters](mounted-adapters.md)
 - [Adapters for MooseFS, CephFS and sharded GlusterFS](chunk-and-object-stores.md)
 - [One placement cache, versions, and readers for 2 PB](placement-cache.md)
-- [The cost of locating holes](placement-of-holes.md)
 - [Placement in bulk](placement-in-bulk.md)
+- [The cost of locating holes](placement-of-holes.md)
 - [A MooseFS copy with a damaged header passed](moosefs-chunk-validation.md)
 
 ## Campaigns and detection
@@ -138,4 +141,5 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [An independent check of the promises](independent-check.md)
 - [Tests against stores that have races](real-store-tests.md)
 - [A second reading of the tests that the heal rule replaced](review-of-the-replaced-tests.md)
+- [The component tests and the independent tests under stalls](tests-under-stalls.md)
 - [Simulating whole runs](whole-run-simulation.md)

@@ -68,3 +68,14 @@ the heal rule and change tokens, so this does not measure the changes above.
 
 The last status lines were 12 s apart instead of 2 s. A run with 30 servers, on a busy machine, spent 14 s in its first audit
 and over 60 s in the step with the last comparison.
+
+With tokens only for large cells, timed in the same way:
+
+| | 2d096e4 | dfe3fbac |
+|---|---|---|
+| Verdict | `inconclusive` for timeouts, `pass`, `pass` | `pass` three times |
+| CPU-seconds of the checker | 2,642, 2,186, 2,255 | 1,192, 1,169, 1,163 |
+| First final audit, s | 52, 51, 49 | 36, 36, 36 |
+| From the load's end to the verdict, with a heal window of 30 s | 131, 133, 127 | 103, 103, 100 |
+
+The goals of 600 CPU-seconds, and of 20 s beyond the window, are missed.

@@ -94,3 +94,34 @@ gone to the first coordinator's machine, which stands for a metadata node that n
 fault, so that agent no longer gets it.
 
 **Question for separate machines.** The same, with that fix.
+
+## The 30-minute run: commit dfe3fbac
+
+388 cores on 55 machines, 24 GiB of prefilled replicas, the incremental audit, and a heal window of 93.5 s. The coordinator's machine was destroyed after 3 minutes, a
+history node without etcd after 7, and a machine with 14 client hosts after 10. Nobody intervened. **It did not pass.** It had no finding, but 53 of 2,733 heals
+(1.9%) were unobserved, and the run was ended at 8% of its final audit, which predicted 37 more minutes.
+
+| Phase | Seconds | Limit | Half / 90% / last finished, s | Computing | Network interrupts | Disk | Taken by the host | Waiting | For what, and why the last were last |
+|---|---|---|---|---|---|---|---|---|---|
+| Start | 7 | 2 | 6 / 6 / 6 | 46% | 2% | 1% | 10% | 42% | No tail |
+| Prefill | 23 | 1 | 13 / 17 / 23 | 35% | 2% | 1% | 12% | 50% | For the store's servers. The history nodes end last |
+| Load | 1,800 | 1,800 | 1,722 / 1,745 / 1,763 | 38% | 3% | 3% | 18% | 38% | For the next request. Paused for 0.6 s; 30.1 of 36 million writes |
+| Drain | 22 | 1 | 19 / 22 / 22 | 11% | 1% | 1% | 6% | 81% | Not traced |
+| Heal window | 103 | 93.5 | 48 / 83 / 101 | 7% | 1% | 1% | 4% | 88% | For the window. One history node had six times its peers' work |
+| Final audit | Over 178 | 1 | Unfinished | 8% | 1% | 2% | 8% | 81% | **For the coordinator,** which used a whole core on a host that took 27% |
+
+The audit's limit is 5% of about 350 GB, by arithmetic, at 1 GB/s on each of 28 disks. A write took 89 ms at the median and 4.8 s at p99, and the judge lag p99 was 1.0 s.
+
+| In the load | Clients | Scanners | Relays | Judges | Journals | Coordinator | Others | The checker | etcd | The store |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Cores | 13.9 | 4.9 | 4.6 | 4.4 | 3.1 | 0.7 | 2.4 | 34.0 | 2.1 | 81.3 |
+| Largest process in the first and last third, MiB | 130, 130 | 145, 153 | 139, 140 | 586, 903 | 281, 323 | 296, 417 | | | 385, 683 | |
+
+Memory is not flat. The judges' index follows the written blocks, and the growth of the coordinator and etcd was not traced.
+
+**What stands in the way.**
+
+- The incremental audit tracks 102,400 cells of about 3 MB, in one Python process. Its profile is flat: 27% are the sweeps' steps, half of that loading cells, and 20% are
+  calls to the judges. The scanners were 89% idle. The steps must move to the audit workers, or cover more cells each. The audit was forced here: `auto` would have scanned in full.
+- One unobserved block in any shard makes its heal unobserved. 0.05% of the sampled writes made 1.9% of the heals so. Those 53 were not traced.
+- Each reply wakes a client with cold caches; see [checker-cost.md](checker-cost.md).
